@@ -40,7 +40,7 @@ impl Cluster {
         plan.control = ports::claim(&cluster.dir, 1)?[0];
         let sites = options.sites.iter().flat_map(|site| vec![site.as_str(); options.nodes.into()]);
         let deployment =
-            Deployment::create(&cluster.dir, &cluster.hosts(sites.collect())?, &options.settings);
+            Deployment::create(&cluster.dir, &cluster.hosts(sites.collect())?, &completed(&options.settings));
         if deployment.is_err() && fresh {
             // This fails, as it should, if anything was written there meanwhile.
             let _ = fs::remove_dir(dir);
@@ -279,7 +279,7 @@ impl Cluster {
             None => (deployment.topology().sites.len(), 0),
         };
         plan.check_room(place, present + usize::from(count))?;
-        let added = deployment.add(&self.hosts(vec![site; count.into()])?, settings)?;
+        let added = deployment.add(&self.hosts(vec![site; count.into()])?, &completed(settings))?;
         // No `apply` follows here, since the new nodes start with the others.
         deployment.set_topology(deployment.topology().clone())?;
         self.equip(&deployment, &plan, &added)?;
@@ -288,7 +288,7 @@ impl Cluster {
 
     /// Writes the given settings into every node's file. Each node reads them when it next starts.
     pub fn tune_nodes(&self, settings: &Settings) -> Result<()> {
-        Ok(Deployment::open(&self.dir)?.tune_nodes(settings)?)
+        Ok(Deployment::open(&self.dir)?.tune_nodes(&completed(settings))?)
     }
 
     /// A node for each item of `sites`, each with a port and a machine label of its own.
@@ -374,4 +374,9 @@ fn site_of(node: &str) -> &str {
 fn find(topology: &Topology, name: &str) -> Result<NodeId> {
     let node = topology.node_named(name).filter(|&node| topology.node_name(node) == name);
     node.with_context(|| format!("there is no node {name:?}; nodes are named SITE-K"))
+}
+
+/// A retention window alone is the length of history too, since whoever shortens it wants to see space come back.
+fn completed(settings: &Settings) -> Settings {
+    Settings { history: settings.history.or(settings.retention), ..settings.clone() }
 }

@@ -36,6 +36,8 @@ pub struct Reader<'a> {
     pub sight: Sight<'a>,
     /// If the caller cannot wait: how many more rows of long histories it may read.
     pub allowance: Option<&'a Cell<usize>>,
+    /// The table hides the records above this key, which summaries may have.
+    pub last: Option<OrderKey>,
 }
 
 /// What was found on the way down a path's records.
@@ -199,6 +201,7 @@ impl Reader<'_> {
         highest: Option<OrderKey>,
         last: Option<OrderKey>,
     ) -> Result<Arc<Version>> {
+        let last = last.or(self.last);
         let mut ladder = hot.bring_up_to_date(self.lock(&hot.ladder)?, self.sight.lost);
         let summary = ladder.best(&[self.sight.view], last);
         if let Some(summary) = summary.filter(|summary| highest.is_some_and(|key| key <= summary.top)) {

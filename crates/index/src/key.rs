@@ -16,7 +16,7 @@
 //! ```
 
 use plait_model::codec::Damaged;
-use plait_model::{LaneId, LogId, Offset, OrderKey, Path, Position, deep};
+use plait_model::{Container, LaneId, LogId, Offset, OrderKey, Path, Position, deep};
 
 /// Stands for a name in the rows that list void writes.
 pub const VOIDED: &[u8] = &[1, 0, 0];
@@ -114,6 +114,11 @@ pub fn name_of(key: &[u8]) -> &[u8] {
 
 pub fn container_of(name: &[u8]) -> &[u8] {
     name.split(|&byte| byte == 0).next().unwrap_or_default()
+}
+
+/// `None` for a reserved container, and for what only stands for a name.
+pub fn checked_container(name: &[u8]) -> Option<Container> {
+    str::from_utf8(container_of(name)).ok()?.try_into().ok()
 }
 
 pub fn path_of(name: &[u8]) -> &[u8] {

@@ -1,14 +1,16 @@
 //! One replica of one index shard. It stores every record that hashes to the shard, in any order of
 //! arrival, and answers queries at any view that its frontier covers.
 //!
-//! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `folders`, `void_writes`, `late`, `voided`, `ends`, `history`, `summaries`,
+//! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `conflicts`, `steps`, `as_of`, `folders`, `void_writes`, `late`, `voided`, `ends`, `history`, `summaries`,
 //! `version`, `undoing`, `record`, and then `absent`, `fold`, `key` and `table`.
 //! `compat` has the rules for what earlier releases stored. docs/index.md has the stored format.
 
 mod absent;
 mod activity;
+mod as_of;
 mod authors;
 mod compat;
+mod conflicts;
 mod content;
 mod dismissals;
 mod emptying;
@@ -27,6 +29,7 @@ mod recent;
 mod reclaim;
 mod record;
 mod replica;
+mod steps;
 mod summaries;
 mod table;
 #[cfg(test)]

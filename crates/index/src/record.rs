@@ -93,7 +93,7 @@ pub struct Record {
     /// The mode of the file, if this begins one and is no put.
     pub mode: Option<u16>,
     /// What a rename names at the new path.
-    freight: Option<Box<Freight>>,
+    pub freight: Option<Box<Freight>>,
     /// See [`Change::parts`].
     parts: Option<(u8, u8)>,
     /// When some of that or another of its parts was declared lost, or else what the site lacks of the freight. Both are known after a look.

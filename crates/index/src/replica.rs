@@ -6,16 +6,18 @@ use std::sync::{Arc, Weak};
 use parking_lot::{Mutex, RwLock};
 use plait_model::activity::Notes;
 use plait_model::change::Verb;
+use plait_model::history::History;
 use plait_model::lost::Group;
 use plait_model::query::{Answer, Ask, Detail, Query};
 use plait_model::ranges::LaneRanges;
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
 use plait_model::{
-    Change, Cut, LaneId, Offset, Path, Position, Retained, View, codec, deep, entry, limits, stored,
+    Change, Cut, LaneId, Offset, Path, Position, Retained, Time, View, codec, deep, entry, limits, stored,
 };
 
 use crate::activity::Activity;
+use crate::conflicts::Contested;
 use crate::error::{Error, Result};
 use crate::folders::Folders;
 use crate::history::Reader;
@@ -52,6 +54,7 @@ pub struct Replica {
     recent: Recent,
     activity: RwLock<Activity>,
     folders: Folders,
+    contested: Contested,
     tuning: Tuning,
 }
 
@@ -64,7 +67,7 @@ impl Replica {
 
     /// The same logic with no disk, threads or clock, for simulations.
     pub fn in_memory() -> Replica {
-        Self::in_memory_tuned(Tuning { dead_records: 0, ..Tuning::default() })
+        Self::in_memory_tuned(Tuning { dead_records: 0, writer_slots: 1 << 10, ..Tuning::default() })
     }
 
     pub(crate) fn open_tuned(dir: &std::path::Path, tuning: Tuning) -> Result<Replica> {
@@ -100,6 +103,7 @@ impl Replica {
             dir: None,
             vacancies: Vacancies::default(),
             folders: Folders::default(),
+            contested: Contested::new(tuning.writer_slots),
             pruned: Pruned::default(),
             summaries: Summaries::new(tuning.summary_bytes),
             tuning,
@@ -229,6 +233,7 @@ impl Replica {
         };
         self.summaries.arrived(records().map(|record| (record.name, record.key, record.position)));
         self.vacancies.arrived(records());
+        self.contested.arrived(records());
         let first_below =
             first_below.iter().map(|&(ref name, key, position)| Arrival { name, key, position, verb: None });
         self.folders.arrived(records(), first_below, self.tuning.folder_marks);
@@ -288,7 +293,7 @@ impl Replica {
             self.reader(view, lost),
             since,
             (&self.recent, &self.activity),
-            &self.folders,
+            (&self.folders, &self.contested),
             asks,
         );
         self.pruned.check_revived(Sight { view, lost })?;
@@ -311,7 +316,13 @@ impl Replica {
         }
         let allowance = Cell::new(self.tuning.prompt_rows);
         let reader = Reader { allowance: Some(&allowance), ..self.reader(view, lost) };
-        let answers = query::answer(reader, None, (&self.recent, &self.activity), &self.folders, asks);
+        let answers = query::answer(
+            reader,
+            None,
+            (&self.recent, &self.activity),
+            (&self.folders, &self.contested),
+            asks,
+        );
         self.pruned.check_revived(Sight { view, lost })?;
         self.pruned.check(view, asks).and(answers)
     }
@@ -328,14 +339,15 @@ impl Replica {
         lost: &[Lost],
         listed: &BTreeSet<Region>,
     ) -> Result<Option<(Survey, bool)>> {
-        self.survey_twice((retained, None), horizon, (lost, &Arc::default()), listed, true)
+        let history = &History::back_to(Time::MAX).into();
+        self.survey_twice((retained, None, history), horizon, (lost, &Arc::default()), listed, true)
     }
 
     /// The same for a site that has `lacked` bytes: no record that names those supersedes another. It gives second
-    /// lists by `shown`, which retains no more, and removes no record unless it `prunes`.
+    /// lists by `shown`, which retains no more, and removes no record unless it `prunes`. What `history` needs stays.
     pub fn survey_twice(
         &self,
-        (retained, shown): (&Arc<Retained>, Option<&Arc<Retained>>),
+        (retained, shown, history): (&Arc<Retained>, Option<&Arc<Retained>>, &Arc<History>),
         horizon: &Arc<Cut>,
         (lost, lacked): (&[Lost], &Arc<LaneRanges>),
         listed: &BTreeSet<Region>,
@@ -352,8 +364,19 @@ impl Replica {
         }
         self.recent.forget_below(&retained.floor);
         let (table, dir, tuning) = (&*self.table, self.dir.as_deref(), &self.tuning);
-        let inquiry =
-            Inquiry { table, frontier: self.frontier(), retained, lost, lacked, listed, prunes, dir, tuning };
+        let inquiry = Inquiry {
+            table,
+            frontier: self.frontier(),
+            retained,
+            history,
+            contested: &self.contested,
+            lost,
+            lacked,
+            listed,
+            prunes,
+            dir,
+            tuning,
+        };
         let census = &mut *census;
         let mut answer = || {
             let (mut survey, had_dead) = inquiry.answer(census, &self.pruned)?;
@@ -377,6 +400,7 @@ impl Replica {
             pruned: &self.pruned,
             sight,
             allowance: None,
+            last: None,
         }
     }
 }

@@ -44,6 +44,8 @@ pub struct Tuning {
     pub recent_bytes: usize,
     /// Notes of where the writes below folders went.
     pub notes: usize,
+    /// Paths whose last writer's site is remembered, to count conflicts by.
+    pub writer_slots: usize,
     /// Rows gathered in memory before they are written out.
     pub buffer_bytes: usize,
     /// The longest that anything applied waits for a checkpoint.
@@ -93,6 +95,7 @@ impl Default for Tuning {
             summary_bytes: 64 << 20,
             recent_bytes: 48 << 20,
             notes: 128 << 10,
+            writer_slots: 1 << 20,
             buffer_bytes: 32 << 20,
             checkpoint_every: Duration::from_secs(10),
             file_bytes: 64 << 20,

@@ -79,11 +79,20 @@ impl Writes {
 
 /// The hash that ends the path of a late file.
 pub fn hash_in(path: &[u8]) -> Option<u64> {
+    parse(path).map(|(_, hash)| hash)
+}
+
+/// The time of the rename that made a late file.
+pub fn time_in(path: &[u8]) -> Option<Time> {
+    parse(path).map(|(time, _)| time)
+}
+
+fn parse(path: &[u8]) -> Option<(Time, u64)> {
     let number = |digits: &[u8]| u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
     let (rest, hash) = path.split_last_chunk::<DIGITS>()?;
     let (rest, time) = rest.strip_suffix(b"-")?.split_last_chunk::<DIGITS>()?;
     Writes::ALL.iter().find(|writes| rest.ends_with(writes.label().as_bytes()))?;
-    number(time).and(number(hash))
+    number(time).zip(number(hash))
 }
 
 #[cfg(test)]

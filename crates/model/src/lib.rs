@@ -13,6 +13,7 @@ pub mod deep;
 pub mod disk;
 pub mod entry;
 pub mod held;
+pub mod history;
 pub mod ids;
 pub mod incarnation;
 pub mod late;

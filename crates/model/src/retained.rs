@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::history::History;
 use crate::layered::Layered;
 use crate::ranges::LaneRanges;
 use crate::{Container, Cut, LaneCut, LaneId, LogId, Offset, Position, View, codec};
@@ -123,9 +124,15 @@ pub struct Pledge {
     /// The floor to come. The node takes no record that names stored data unless its claim allows this.
     pub bar: Arc<Cut>,
     pub retained: Arc<Retained>,
+    pub history: Arc<History>,
 }
 
 impl Pledge {
+    /// Whether `view` of `container` may still be read.
+    pub fn keeps(&self, container: &Container, view: &View) -> bool {
+        self.retained.keeps(container, view) || self.history.leased.keeps(container, &view.cut)
+    }
+
     /// `cut` without the lanes that it takes no further than the floor does.
     ///
     /// Every node's bar covers every floor. So for as long as the cut covers a node's bar, those lanes are

@@ -3,12 +3,42 @@
 //!
 //! Releases before 0.9.0 wrote no marks, and freed the bytes of void writes. A site that sought those would fail its flushes.
 
-use crate::Change;
+use crate::change::Amendment;
 use crate::codec::{self, Damaged};
+use crate::history::seen::Seen;
 use crate::lost::vacant;
+use crate::{Change, SiteId, Time};
 
 /// No encoded change starts with it.
 const MARK: u8 = 0x7f;
+/// Nor with this, which comes first. A length follows it, and then so many bytes of [`Seen::lags`].
+const LAGS: u8 = 0x7e;
+
+/// Starts a change that can be in conflict with another site's.
+pub fn begin_with_lags(change: &Change, seen: &Seen, (site, time): (SiteId, Time), out: &mut Vec<u8>) {
+    let is_harmless = matches!(
+        change,
+        Change::Append { .. }
+            | Change::Delete
+            | Change::SetAttrs { .. }
+            | Change::EnsureDir { .. }
+            | Change::Unsaved(_)
+            | Change::Dismiss(_)
+            | Change::ToFile { amendment: Amendment::Append { .. } | Amendment::SetAttrs { .. }, .. }
+    );
+    if !is_harmless && change.departure().is_none() && !seen.is_empty() {
+        out.extend([LAGS, 0]);
+        let start = out.len();
+        out.extend(seen.lags(site, time));
+        out[start - 1] = (out.len() - start) as u8;
+    }
+}
+
+/// The lags, which may be empty, and the rest.
+pub fn split_lags(stored: &[u8]) -> (&[u8], &[u8]) {
+    let split = if let [LAGS, len, rest @ ..] = stored { rest.split_at_checked((*len).into()) } else { None };
+    split.unwrap_or((&[], stored))
+}
 
 pub fn encode_into(change: &Change, out: &mut Vec<u8>) {
     let is_marked = match change {
@@ -20,13 +50,13 @@ pub fn encode_into(change: &Change, out: &mut Vec<u8>) {
     codec::encode_into(change, out);
 }
 
-/// The mark, which may be empty, and the encoded change.
+/// The lags with the mark, which may be empty, and the encoded change.
 pub fn split(stored: &[u8]) -> (&[u8], &[u8]) {
-    stored.split_at(usize::from(is_marked(stored)))
+    stored.split_at(stored.len() - split_lags(stored).1.len() + usize::from(is_marked(stored)))
 }
 
 pub fn is_marked(stored: &[u8]) -> bool {
-    stored.first() == Some(&MARK)
+    split_lags(stored).1.first() == Some(&MARK)
 }
 
 pub fn decode(stored: &[u8]) -> Result<Change, Damaged> {

@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::history::Amount;
 use crate::{LaneId, Offset, Ranges, codec};
 
 /// A fixed stretch of a lane, for which use is counted.
@@ -42,6 +43,8 @@ pub struct Usage {
     pub archived: Option<Listed>,
     /// Those that the site's cut shows, if that was asked.
     pub shown: Option<Listed>,
+    /// What history keeps there, but for the bytes that a rename took along.
+    pub history: Vec<Amount>,
     /// The end of the last record in each lane that has named a block there.
     pub named_by: BTreeMap<LaneId, Offset>,
 }

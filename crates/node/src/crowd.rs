@@ -68,6 +68,8 @@ fn path_of(request: &Request) -> Option<&Path> {
             | Read::Snapshots { .. }
             | Read::Written
             | Read::Voided
+            | Read::History(_)
+            | Read::ConflictCounts
             | Read::Lost(_) => None,
         },
         _ => None,

@@ -91,6 +91,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
         seed: rand::random(),
         repair_after: config.repair_after.unwrap_or(REPAIR_AFTER),
         retention: config.retention.unwrap_or(RETENTION),
+        history: config.history,
     };
     let audit_limit = config.audit_limit.unwrap_or(audit::default_limit(config.space_limit));
     let audit = AuditLog::open(&config.audit, audit_limit, config.topology.node_name(config.id))?;

@@ -38,6 +38,7 @@ impl Worker {
     }
 }
 
+#[allow(clippy::large_enum_variant, reason = "a box would cost each prompt job an allocation")]
 pub enum Submitted {
     Queued,
     /// The node must hear of it before it gives the next job.
@@ -214,10 +215,10 @@ fn run(slot: &Slot, job: IndexJob) -> Result<Option<IndexOutcome>, Error> {
                 .filter(|answers| !matches!(answers, Err(Error::Behind | Error::Expired | Error::NoRoom)));
             IndexOutcome::Answered { asker, answers: answers.transpose()? }
         }
-        IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes } => {
+        IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes, history } => {
             let survey = |replica: &Replica| {
                 replica.survey_twice(
-                    (&retained, shown.as_ref()),
+                    (&retained, shown.as_ref(), &history),
                     &horizon,
                     (&topology.lost, &lacked),
                     &listed,

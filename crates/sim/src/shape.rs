@@ -20,6 +20,7 @@ pub struct Shape {
     pub cap_mbit: u32,
     /// The first site's holds for all.
     pub retention: Duration,
+    pub history: Duration,
 }
 
 impl Shape {
@@ -32,6 +33,7 @@ impl Shape {
             remote_copies: 2,
             cap_mbit: 0,
             retention: Duration::from_secs(600),
+            history: Duration::ZERO,
         }
     }
 

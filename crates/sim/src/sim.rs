@@ -45,8 +45,7 @@ impl Sim {
     /// When a promise is broken.
     pub fn run(seed: u64, sites: &[Shape], trace: Trace, script: impl AsyncFnOnce(Sim) + 'static) -> Record {
         let mut pool = LocalPool::new();
-        let world =
-            Rc::new(RefCell::new(World::new(seed, shape::topology(sites), sites[0].retention, trace)));
+        let world = Rc::new(RefCell::new(World::new(seed, shape::topology(sites), sites[0], trace)));
         let sim = Sim { world, spawner: pool.spawner() };
         let (finish, mut finished) = oneshot::channel();
         sim.spawn(script(sim.clone()).map(|()| _ = finish.send(())));

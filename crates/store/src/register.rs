@@ -45,7 +45,7 @@ impl Stored for Cut {
 }
 
 impl Stored for Pledged {
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
         compat::pledge::read(slot)
@@ -61,7 +61,7 @@ impl Stored for Counts {
 }
 
 impl Stored for Policy {
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
         compat::policy::read(split_record(slot)?.0)

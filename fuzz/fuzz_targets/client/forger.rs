@@ -321,7 +321,7 @@ impl<'a> Forger<'a> {
     }
 
     fn basis(&mut self) -> Result<Basis> {
-        Ok(Basis {
+        Ok(Basis {as_of: None,
             fresh: self.flag()?,
             marks: self.few(Self::mark)?,
             own: self.few(Self::position)?,

@@ -100,7 +100,17 @@ impl From<Tuning> for Settings {
     fn from(tuning: Tuning) -> Self {
         let Tuning { shards, remote_copies, gateways, space_limit, repair_after, retention, threads } =
             tuning;
-        Self { shards, remote_copies, gateways, space_limit, repair_after, retention, threads, data: None }
+        Self {
+            shards,
+            remote_copies,
+            gateways,
+            space_limit,
+            repair_after,
+            retention,
+            history: None,
+            threads,
+            data: None,
+        }
     }
 }
 

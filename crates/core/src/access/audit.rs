@@ -1,6 +1,6 @@
 //! Administrative acts in words, for the audit log.
 
-use plait_model::access::{Policy, Subject};
+use plait_model::access::{Act, Policy, Subject};
 use plait_protocol::wire::client::Call;
 
 /// What the call does, if it is an administrative act. `policy` is the one in force.
@@ -38,7 +38,17 @@ fn amendment_in_words(new: &Policy, old: &Policy) -> String {
     let logs = new.admitted.difference(&old.admitted).map(|(lane, log)| format!("admit log {lane}:{log}"));
     let former = Policy { former_keys: new.former_keys.clone(), ..Policy::default() };
     let former = (!old.includes(&former)).then(|| "list former keys for clients".into());
-    let mut changes = keys.chain(subjects).chain(quotas).chain(logs).chain(former);
+    let history = new.acts_since(old).filter_map(|act| match act {
+        Act::KeepHistory(container, setting) => {
+            let length = setting.length.map_or("the default".into(), |length| format!("{length:?}"));
+            Some(format!("set the history of {container} to {length}"))
+        }
+        Act::ClearHistory(container, path, _) => {
+            Some(format!("clear the history of {path:?} in {container}"))
+        }
+        _ => None,
+    });
+    let mut changes = keys.chain(subjects).chain(quotas).chain(logs).chain(former).chain(history);
     let mut told: Vec<_> = changes.by_ref().take(MOST_TOLD).collect();
     told.extend(Some(changes.count()).filter(|&rest| rest > 0).map(|rest| format!("{rest} more")));
     if told.is_empty() { "confirm the policy in force".into() } else { told.join("; ") }

@@ -60,7 +60,7 @@ fn of_telling(Telling { held, want, wrote, unasked_until, .. }: &Telling) -> Nee
 fn of_read(read: &Read) -> Need {
     match read {
         // The guard leaves the containers that it cannot read out of a list of void writes.
-        Read::View | Read::Nothing | Read::Voided => Need::Nothing,
+        Read::View | Read::Nothing | Read::Voided | Read::ConflictCounts => Need::Nothing,
         Read::Stat(_)
         | Read::Get { .. }
         | Read::Layout(_)
@@ -75,6 +75,7 @@ fn of_read(read: &Read) -> Need {
         | Read::Fate { .. }
         | Read::AnyVoid { .. }
         | Read::Lost(_)
+        | Read::History(_)
         | Read::SizeAfter { .. }
         | Read::Tenure { .. }
         | Read::LastChange { .. }

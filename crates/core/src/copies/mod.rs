@@ -46,6 +46,8 @@ fn differ(one: &Revision, other: &Revision) -> bool {
         || a.kept != b.kept
         || !a.abandoned().eq(b.abandoned())
         || one.lacked != other.lacked
+        || one.history.reach != other.history.reach
+        || one.history.leased != other.history.leased
 }
 
 pub struct Reclaimer {

@@ -145,7 +145,9 @@ impl Surveyor {
         let listed = questions.values().flat_map(|question| question.listed.iter().copied()).collect();
         let shown = basis.shown.clone().filter(|_| questions.values().any(|it| it.asks_what_shows));
         let (lacked, prunes) = (basis.lacked.clone(), may_prune(&basis));
-        let job = IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes };
+        let history = basis.history.clone();
+        let job =
+            IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes, history };
         cx.emit(Output::Index(self.shard, job));
         self.running = Some(Pass { id, began: cx.now(), revision: basis.id, questions });
         self.last = Some(basis);
@@ -175,7 +177,17 @@ fn part_for(question: &Question, survey: &Survey) -> Survey {
         let archived = ranges.as_ref().and(usage.archived.clone());
         let shown = usage.shown.as_ref().filter(|_| question.asks_what_shows).cloned();
         (usage.bytes > 0).then(|| {
-            (region, Usage { bytes: usage.bytes, ranges, archived, shown, named_by: usage.named_by.clone() })
+            (
+                region,
+                Usage {
+                    bytes: usage.bytes,
+                    ranges,
+                    archived,
+                    shown,
+                    history: usage.history.clone(),
+                    named_by: usage.named_by.clone(),
+                },
+            )
         })
     };
     question.lanes.iter().flat_map(of_lane).filter_map(usage).collect()

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::disk::{Job, JobId, Lack, Unnamed};
+use plait_model::history::{self, Amount};
 use plait_model::ranges::LaneRanges;
 use plait_model::topology::Topology;
 use plait_model::usage::{Judged, Listed, Region, Survey};
@@ -75,6 +76,7 @@ struct Asking {
     tallies: BTreeMap<Region, Tally>,
     /// What the revision's cut shows in the regions where the holder may lack bytes, while all shards have said.
     shown: BTreeMap<Region, Vec<Listed>>,
+    history: Vec<Amount>,
     /// No answer has gone by an earlier revision than the holder's.
     exact: bool,
 }
@@ -85,6 +87,7 @@ struct Freeing {
     revision: Arc<Revision>,
     checked: LaneRanges,
     shown: BTreeMap<Region, Vec<Listed>>,
+    history: Vec<Amount>,
 }
 
 #[derive(Default)]
@@ -276,6 +279,7 @@ impl Sweeper {
             awaited,
             tallies,
             shown,
+            history: Vec::new(),
             exact: true,
         })
     }
@@ -308,7 +312,7 @@ impl Sweeper {
     }
 
     fn conclude(&mut self, cx: &mut Context, asking: Asking) {
-        let Asking { question, revision, tallies, shown, exact, .. } = asking;
+        let Asking { question, revision, tallies, shown, history, exact, .. } = asking;
         let (floor, permitted) = (&revision.retained.floor, cx.may_free(&revision));
         assert!(
             cx.is_caught_up() && cx.floor().pledge.retained.floor.covers(floor),
@@ -397,7 +401,7 @@ impl Sweeper {
         cx.submit(Job::Free { id: job, lanes: lanes.into_values().collect(), permitted });
         // An earlier revision's cut may have shown less.
         let shown = if exact { shown } else { BTreeMap::new() };
-        self.freeing = Some(Freeing { job, revision, checked, shown });
+        self.freeing = Some(Freeing { job, revision, checked, shown, history });
     }
 
     /// `total` is how much the disk has freed of all that it holds.
@@ -409,9 +413,12 @@ impl Sweeper {
         (total, lacking): (u64, Vec<Lack>),
     ) {
         cx.disk_mut().freed = total;
-        let Some(Freeing { revision, checked, shown, .. }) = self.freeing.take_if(|it| it.job == id) else {
+        let Some(Freeing { revision, checked, shown, history, .. }) = self.freeing.take_if(|it| it.job == id)
+        else {
             return;
         };
+        let (may_free, lasts) = (cx.may_free(&revision), cx.now() + interval(cx) * 4);
+        cx.disk_mut().thinning.archive.note(history, may_free, lasts);
         put_off.into_iter().for_each(|(lane, range)| self.unsettle(lane, range));
         let open = || lacking.iter().filter(|it| !refill::is_gone(cx, it));
         let hollow: LaneRanges = open().map(|it| (it.lane, it.batches.clone())).collect();
@@ -459,6 +466,10 @@ impl Asking {
             }
             let Some(tally) = self.tallies.get_mut(&region) else { continue };
             tally.used += usage.bytes;
+            // The holder may have only a part of the region.
+            let length = floor.upto(region.lane).min(region.range().end) - region.range().start;
+            let share = |bytes| (u128::from(bytes) * u128::from(tally.held) / u128::from(length)) as u64;
+            self.history.extend(usage.history.into_iter().map(|it| Amount { bytes: share(it.bytes), ..it }));
             tally.archived.extend(usage.archived);
             tally.is_named_by_a_loss |= usage.named_by.iter().any(may_be_lost);
             tally.is_named_anew |= usage.named_by.iter().any(|(&lane, &end)| end > self.since.upto(lane));
@@ -467,5 +478,6 @@ impl Asking {
                 (blocks, _) => *blocks = None,
             }
         }
+        history::gather(&mut self.history);
     }
 }

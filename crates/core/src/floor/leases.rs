@@ -3,20 +3,37 @@
 //! One outlasts its connection by a term, since the session may be cut off or moving to another node. One that was
 //! taken on a cut beyond the window does so only by as long as it had lasted: a run of short commands at that cut
 //! would otherwise hold the floor for ever.
+//!
+//! A session that may not write can name no stored data. So its lease leaves the floor alone, and the site's history keeps
+//! what it reads.
 
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 
-use plait_model::Cut;
+use plait_model::history::Leased;
 use plait_model::retained::Claim;
+use plait_model::{Container, Cut};
 use plait_protocol::Now;
 
 use crate::state::context::Context;
 use crate::state::io::ConnId;
 
+/// Whose a lease is.
+pub struct Holder {
+    name: String,
+    /// The session's container, if it may only read that.
+    reads: Option<Container>,
+}
+
+impl Holder {
+    pub fn is_reader(&self) -> bool {
+        self.reads.is_some()
+    }
+}
+
 struct Lease {
     claim: Claim,
-    principal: String,
+    holder: Holder,
     /// When the node first heard of it, and when last.
     arrived: Now,
     renewed: Now,
@@ -37,7 +54,8 @@ pub struct Leases {
 }
 
 impl Leases {
-    pub fn renew(&mut self, cx: &Context, conn: ConnId, principal: String, mut claim: Claim, age: Duration) {
+    pub fn renew(&mut self, cx: &Context, conn: ConnId, name: String, mut claim: Claim, age: Duration) {
+        let holder = Holder { name, reads: None };
         if claim.is_empty() {
             self.sessions.remove(&conn);
             return;
@@ -49,7 +67,8 @@ impl Leases {
             Arc::make_mut(cut).meet(&cx.cuts().known);
         }
         // The lanes that a session's cut leaves out are at the bar, and so is all that it has lost.
-        claim.cut.iter_mut().for_each(|cut| Arc::make_mut(cut).join(&cx.floor().pledge.bar));
+        let abridged = claim.cut.iter_mut().filter(|cut| !holder.is_reader() || cut.retired != 0);
+        abridged.for_each(|cut| Arc::make_mut(cut).join(&cx.floor().pledge.bar));
         // The session may be cut off just before its next renewal.
         let ends = cx.now() + cx.floor().renewal() + cx.floor().lease_term();
         let arrived = self.sessions.get(&conn).map_or(cx.now(), |lease| lease.arrived);
@@ -62,7 +81,7 @@ impl Leases {
             conn,
             Lease {
                 claim,
-                principal,
+                holder,
                 arrived,
                 renewed: cx.now(),
                 age: age.min(cx.floor().lease_term()),
@@ -74,13 +93,17 @@ impl Leases {
     }
 
     /// The node's oldest read is slow. Its view stays for a while after the last such call.
-    pub fn cover_read(&mut self, cx: &Context, principal: &str, cut: &Arc<Cut>) {
+    pub fn cover_read(&mut self, cx: &Context, name: &str, cut: &Arc<Cut>) {
+        let holder = Holder { name: name.into(), reads: None };
         let (renewed, ends) = (cx.now(), cx.now() + cx.floor().lease_term() / 4);
-        self.reads.pop_if(|last| last.claim.cut.as_ref().is_some_and(|it| Arc::ptr_eq(it, cut)));
-        let (claim, principal) = (Claim { cut: Some(cut.clone()), ..Claim::default() }, principal.into());
+        self.reads.pop_if(|last| {
+            last.holder.reads == holder.reads
+                && last.claim.cut.as_ref().is_some_and(|it| Arc::ptr_eq(it, cut))
+        });
+        let claim = Claim { cut: Some(cut.clone()), ..Claim::default() };
         self.reads.push(Lease {
             claim,
-            principal,
+            holder,
             arrived: renewed,
             renewed,
             age: Duration::ZERO,
@@ -117,13 +140,26 @@ impl Leases {
         self.sessions.values_mut().chain(&mut self.reads).for_each(|lease| lease.ends += by);
     }
 
+    /// What readers lease that lacks some of `goal`.
+    pub fn of_readers(&self, goal: &Cut) -> Leased {
+        let mut leased = Leased::default();
+        for Lease { claim, holder, .. } in self.sessions.values().chain(&self.reads) {
+            if let (Some(container), Some(cut)) = (&holder.reads, &claim.cut)
+                && !cut.covers(goal)
+            {
+                leased.add(container, cut);
+            }
+        }
+        leased
+    }
+
     /// Lowers `wish` to what is leased, and names the last holder for whom it had to.
     pub fn lower(&self, wish: &mut Arc<Cut>) -> Option<&str> {
         let mut holder = None;
         for lease in self.sessions.values().chain(&self.reads) {
-            if !lease.claim.allows(wish) {
+            if !lease.holder.is_reader() && !lease.claim.allows(wish) {
                 lease.claim.lower(Arc::make_mut(wish));
-                holder = Some(lease.principal.as_str());
+                holder = Some(lease.holder.name.as_str());
             }
         }
         holder

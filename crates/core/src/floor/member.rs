@@ -6,7 +6,7 @@ use plait_model::disk::JobId;
 use plait_model::status::{FloorHold, HoldCause};
 use plait_model::{Cut, LaneId, NodeId, Offset, Retained};
 use plait_protocol::Now;
-use plait_protocol::wire::floor::{Consent, Count, Revision, Survey};
+use plait_protocol::wire::floor::{Consent, Count, HistoryWish, Revision, Survey};
 use plait_protocol::wire::round::{Poll, ToCutter};
 
 use super::leases::Leases;
@@ -132,6 +132,11 @@ impl Member {
             short: self.short_of(cx, leases, (route.cutter, &survey), ends.is_some()),
             bar: Some(cx.floor().pledge.bar.clone()).filter(|own| !survey.bar.covers(own)),
             count: self.count.clone(),
+            history: HistoryWish {
+                length: cx.floor().history,
+                reach: cx.disk().thinning.archive.reach(cx.disk().space(), cx.disk().is_full()),
+                leased: leases.of_readers(&survey.goal),
+            },
         };
         if ends.is_some() {
             self.first =

@@ -147,7 +147,7 @@ impl Context {
             seals: Seals::default(),
             doubt: Some(incarnation),
             is_stranger: topology.version > 1,
-            floor: Floor::new(setup.retention, pledged.pledge),
+            floor: Floor::new(setup.retention, setup.history, pledged.pledge),
             wan: Wan::default(),
             load: Load { pace: Pace::new(0, 0.0, 0.0), hurry, pressure, cpu, stages, written },
             policy_digest: setup.disk.policy.digest(),

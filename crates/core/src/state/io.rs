@@ -6,6 +6,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use plait_model::access::{Bearer, Credential, Policy, Right};
 use plait_model::disk::{self, Recovered};
+use plait_model::history::History;
 use plait_model::query::{Answer, Ask};
 use plait_model::ranges::LaneRanges;
 use plait_model::usage::{Region, Survey};
@@ -33,6 +34,8 @@ pub struct Setup {
     pub repair_after: Duration,
     /// How long a view stays readable without a lease.
     pub retention: Duration,
+    /// How long versions stay beyond that.
+    pub history: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -148,6 +151,7 @@ pub enum IndexJob {
         shown: Option<Arc<Retained>>,
         /// The records that are dead by `retained` may go.
         prunes: bool,
+        history: Arc<History>,
     },
     /// Fails the replica if these losses bring back records that it has pruned. Otherwise it has no outcome.
     CheckLosses(Arc<Topology>),

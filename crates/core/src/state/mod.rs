@@ -1,5 +1,6 @@
 //! What all of a node's roles share. Any role reads it, and each part has one folder that changes it.
 
+pub mod archive;
 pub mod beat;
 pub mod caller;
 pub mod compat;

@@ -16,7 +16,11 @@ use super::windows::Windows;
 
 pub struct Floor {
     pub retention: Duration,
+    /// The length of history that the node is configured with.
+    pub history: Duration,
     pub pledge: Pledge,
+    /// When the ages in its history were right, or `None` if they are from before the start.
+    pub revised: Option<Now>,
     pub bar_checksum: u32,
     /// The last revision from the cutter that the node follows, and the last of them that is on its disk.
     pub latest: Option<Arc<Revision>>,
@@ -51,11 +55,13 @@ fn behind() -> Error {
 }
 
 impl Floor {
-    pub fn new(retention: Duration, pledge: Pledge) -> Self {
+    pub fn new(retention: Duration, history: Duration, pledge: Pledge) -> Self {
         Self {
             retention,
             bar_checksum: bar_checksum(&pledge.bar),
             pledge,
+            revised: None,
+            history,
             latest: None,
             revision: None,
             is_current: false,

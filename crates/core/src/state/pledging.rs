@@ -54,6 +54,7 @@ impl Context {
             self.doubt_thinned_copies(&old.floor);
         }
         self.lift_bar(&revision.retained.floor);
+        (self.floor.pledge.history, self.floor.revised) = (revision.history.clone(), Some(self.now()));
         self.floor.latest = Some(revision);
         self.save_pledge();
     }

@@ -11,6 +11,8 @@ use plait_model::ranges::LaneRanges;
 use plait_model::retained::Intact;
 use plait_model::{Cut, LaneId, Offset, Ranges};
 
+use super::archive::Archive;
+
 #[derive(Default)]
 pub struct Thinning {
     /// False only if nothing has been freed from any copy.
@@ -28,6 +30,8 @@ pub struct Thinning {
     pub excused: LaneRanges,
     /// The batches in which the last sweep found those, each whole, so that a repair can begin and end at them.
     pub hollow: LaneRanges,
+    /// What sweeps leave for the sake of history.
+    pub archive: Archive,
 }
 
 impl Thinning {

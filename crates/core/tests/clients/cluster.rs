@@ -129,6 +129,7 @@ impl Cluster {
                 replicas: Vec::new(),
                 seed: [number as u8; 32],
                 retention: Duration::from_secs(600),
+                history: Duration::ZERO,
                 repair_after: Duration::from_secs(30),
             };
             (Node::new(setup, Clocks { now: Now::ZERO, wall: EPOCH }), Disk::default())

@@ -2,6 +2,7 @@
 
 mod changes;
 mod growth;
+mod history;
 mod list;
 mod lost;
 mod page;
@@ -21,6 +22,7 @@ use plait_model::{Cut, Path, Position, View, limits};
 use self::changes::Watchers;
 use self::page::Pager;
 use crate::activity::Activity;
+use crate::conflicts::Contested;
 use crate::error::Result;
 use crate::folders::Folders;
 use crate::history::Reader;
@@ -34,7 +36,7 @@ pub fn answer(
     now: Reader,
     since: Option<&Cut>,
     (recent, activity): (&Recent, &RwLock<Activity>),
-    folders: &Folders,
+    (folders, contested): (&Folders, &Contested),
     asks: &[Ask],
 ) -> Result<Vec<Answer>> {
     let since = since.map(|cut| View::from(Arc::new(cut.clone())));
@@ -85,6 +87,20 @@ pub fn answer(
             }
             Query::Voided => Found::Voided([voids::list(now)?, lost::latest_unsaved(now)?].concat()),
             Query::Lost(query) => lost::answer(now, container, query)?,
+            Query::History(query, reach) => history::answer(now, &ask.container, query, reach)?,
+            Query::ConflictCounts(reach) => Found::ConflictCounts(contested.count(now, reach)?),
+            Query::AsOf(as_of, query) => {
+                let ask = Ask { container: ask.container.clone(), query: Query::clone(query) };
+                return history::as_of(now, *as_of, &ask, |then, folders| {
+                    self::answer(
+                        then,
+                        None,
+                        (recent, activity),
+                        (folders, contested),
+                        std::slice::from_ref(&ask),
+                    )
+                });
+            }
             Query::AnyVoid { path, fills } => {
                 let name = key::name(container, path.as_bytes());
                 Found::AnyVoid(voids::any(now, &name, fills, &mut decided_by)?)

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use plait_model::history::{self, Amount};
 use plait_model::usage::{Listed, Usage};
 use plait_model::{Offset, Ranges};
 
@@ -14,8 +15,8 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    pub fn add(&mut self, range: Range<Offset>, how: Use) {
-        if how == Use::Needed { self.needed.push(range) } else { self.archived.push(range) }
+    pub fn add(&mut self, range: Range<Offset>, how: &Use) {
+        if *how == Use::Needed { self.needed.push(range) } else { self.archived.push(range) }
     }
 
     pub fn count(&self) -> usize {
@@ -30,5 +31,34 @@ impl Blocks {
         let list = |blocks| Listed::new(&Ranges::union(blocks));
         usage.ranges = Some(list(self.needed));
         usage.archived = Some(self.archived).filter(|it| !it.is_empty()).map(list);
+    }
+}
+
+/// What history keeps in one region.
+#[derive(Default)]
+pub struct Amounts {
+    all: Vec<Amount>,
+    gathered: usize,
+}
+
+impl Amounts {
+    pub fn add(&mut self, range: &Range<Offset>, how: &Use) {
+        const GATHER_AFTER: usize = 256;
+        if let Use::Archived(Some((container, until))) = how {
+            self.all.push(Amount {
+                container: container.clone(),
+                until: *until,
+                bytes: range.end - range.start,
+            });
+            if self.all.len() > 2 * self.gathered + GATHER_AFTER {
+                history::gather(&mut self.all);
+                self.gathered = self.all.len();
+            }
+        }
+    }
+
+    pub fn finish(mut self) -> Vec<Amount> {
+        history::gather(&mut self.all);
+        self.all
     }
 }

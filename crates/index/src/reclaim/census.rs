@@ -5,16 +5,18 @@
 
 use std::sync::Arc;
 
+use plait_model::history::History;
 use plait_model::ranges::LaneRanges;
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
-use plait_model::{Block, Change, LaneId, Offset, Position, Retained};
+use plait_model::{Block, Change, Container, LaneId, Offset, Position, Retained, Time};
 use rustc_hash::FxHashMap;
 
 use super::Inquiry;
+use super::ageing::Ageing;
 use super::ledger::{Ledger, Word};
 use super::scratch::Scratch;
-use super::sorter::{Sorter, Use};
+use super::sorter::{Floor, Sorter, Use};
 use super::suspects::{Suspects, Trail};
 use crate::compat::truncations::OldTruncation;
 use crate::ends::supersedes;
@@ -33,10 +35,16 @@ const FEW_LOOK_UPS: usize = 16 << 10;
 /// A census is replaced when it takes this many bytes for each record and block, since most of that is stale.
 const MOST_BYTES_EACH: u64 = 64;
 
-/// Says whether the record with this key matters. It gives its last argument each block that stays, and how
+/// Says whether the record with this key matters, and its [expiry](Sorter::expiry).
+/// It gives its last argument each block that stays, and how
 /// far into the record its piece starts.
-pub type Judgement<'a> =
-    dyn FnMut(&[u8], &Record, Position, &mut dyn FnMut(u64, Block, Use)) -> Result<bool> + 'a;
+pub type Judgement<'a> = dyn FnMut(
+        &[u8],
+        &Record,
+        Position,
+        &mut dyn FnMut(u64, Block, Use),
+    ) -> Result<(bool, Option<(Container, Time)>)>
+    + 'a;
 
 pub struct Census {
     /// It has met the records up to here, and judged by these.
@@ -46,6 +54,8 @@ pub struct Census {
     lacked: Arc<LaneRanges>,
     ledger: Ledger,
     suspects: Suspects,
+    history: Arc<History>,
+    ageing: Ageing,
     /// The last record of each lane that has named a block in each region.
     named_by: FxHashMap<(Region, LaneId), Offset>,
     records: usize,
@@ -67,6 +77,8 @@ impl Census {
             lacked: inquiry.lacked.clone(),
             ledger: Ledger::new(Scratch::new(dir, budget)),
             suspects: Suspects::new(Scratch::new(dir, budget)),
+            history: inquiry.history.clone(),
+            ageing: Ageing::new(Scratch::new(dir, budget)),
             named_by: FxHashMap::default(),
             records: 0,
             blocks: 0,
@@ -87,12 +99,13 @@ impl Census {
     /// `None` if it is time for a pass.
     pub fn update(&mut self, inquiry: &Inquiry) -> Result<Option<Survey>> {
         let Inquiry { retained, lost, tuning, .. } = *inquiry;
-        let bytes = self.ledger.entries.bytes() + self.suspects.waiting.bytes();
+        let bytes = self.ledger.entries.bytes() + self.suspects.waiting.bytes() + self.ageing.waiting.bytes();
         if bytes > MOST_BYTES_EACH * (self.records + self.blocks + FEW_LOOK_UPS) as u64
             || !retained.follows(&self.retained)
             || retained.kept != self.retained.kept
             || !retained.abandoned().eq(self.retained.abandoned())
             || lost != self.lost
+            || !self.can_follow(inquiry.history)
             || *inquiry.lacked != self.lacked
         {
             return Ok(None);
@@ -101,6 +114,13 @@ impl Census {
         self.look_ups = FEW_LOOK_UPS + self.records / RECORDS_PER_LOOK_UP;
         for batch in self.suspects.begin(&retained.floor)? {
             self.suspects.release(batch, &retained.floor)?;
+            if !self.judge_due(inquiry, FEW_LOOK_UPS)? {
+                return Ok(None);
+            }
+        }
+        self.history = inquiry.history.clone();
+        for batch in self.ageing.reached(&inquiry.history.reach)? {
+            self.suspects.due.extend(self.ageing.release(batch, &inquiry.history.reach)?);
             if !self.judge_due(inquiry, FEW_LOOK_UPS)? {
                 return Ok(None);
             }
@@ -114,6 +134,18 @@ impl Census {
             return Ok(None);
         }
         self.ledger.survey(inquiry.listed, tuning.listed_blocks).map(Some)
+    }
+
+    /// Whether only the passing of time ends anything that its own history has kept.
+    fn can_follow(&self, next: &History) -> bool {
+        let (last, cleared) = (&self.history, &next.reach.paths);
+        last.leased
+            .0
+            .iter()
+            .all(|(container, cut)| next.leased.0.get(container).is_some_and(|it| cut.covers(it)))
+            && cleared.iter().all(|(container, paths)| {
+                paths.iter().all(|(path, &time)| time <= last.reach.of_path(container, path.as_bytes()))
+            })
     }
 
     /// Says in `survey` which records have named each region.
@@ -134,12 +166,15 @@ impl Census {
     fn take_in(&mut self, inquiry: &Inquiry, mut judge: Option<&mut Judgement>) -> Result<bool> {
         let mut latest = inquiry.table.written_after(table::progress(&self.frontier))?;
         let (floor, mut trail) = (&*inquiry.retained.floor, Trail::default());
+        // The earliest of the path, whose records come newest first.
+        let mut expiry = None;
         let beyond = |(&lane, &upto)| (lane, (self.frontier.get(&lane).copied().unwrap_or(0), upto));
         let new: FxHashMap<_, _> = inquiry.frontier.iter().map(beyond).collect();
         while let Some((key, value)) = latest.rows.row() {
             if key::is_record(key) {
                 if trail.name != key::name_of(key) {
                     self.suspects.weigh(&trail, floor, &mut latest.elsewhere)?;
+                    self.await_expiry(&trail.name, expiry.take());
                     trail.restart(key::name_of(key));
                     if !self.judge_due(inquiry, FEW_LOOK_UPS)? {
                         return Ok(false);
@@ -159,7 +194,11 @@ impl Census {
                         self.ledger.note(Word::Entered(how), key, at, block);
                     };
                     match &mut judge {
-                        Some(judge) => self.dead += usize::from(!judge(key, &record, position, enter)?),
+                        Some(judge) => {
+                            let (matters, own) = judge(key, &record, position, enter)?;
+                            self.dead += usize::from(!matters);
+                            expiry = own.or(expiry);
+                        }
                         None => record.blocks(inquiry.table, &trail.name, |at, block| {
                             enter(at.start, block, Use::Needed)
                         })?,
@@ -181,8 +220,13 @@ impl Census {
             latest.rows.advance()?;
         }
         self.suspects.weigh(&trail, floor, &mut latest.elsewhere)?;
+        self.await_expiry(&trail.name, expiry);
         self.frontier.clone_from(&inquiry.frontier);
         Ok(true)
+    }
+
+    fn await_expiry(&mut self, name: &[u8], expiry: Option<(Container, Time)>) {
+        expiry.into_iter().for_each(|(container, until)| self.ageing.add(&container, name, until));
     }
 
     /// Judges the paths that are due, if they are more than `most`. False if a pass would be quicker.
@@ -190,7 +234,7 @@ impl Census {
         if self.suspects.due.len() > most {
             let Some(left) = self.look_ups.checked_sub(self.suspects.due.len()) else { return Ok(false) };
             self.look_ups = left;
-            let floor = inquiry.floor();
+            let floor = Floor::of(inquiry.retained);
             let mut sorter = Sorter::new(inquiry, &floor);
             std::mem::take(&mut self.suspects.due)
                 .iter()
@@ -204,7 +248,7 @@ impl Census {
         let mut cursor = Cursor::name(inquiry.table, name)?;
         // A record above supersedes, and is in the floor; one above is a rename or a clearing, under which bytes can return.
         let (mut is_covered, mut is_renamed) = (false, false);
-        let mut awaited = Vec::new();
+        let (mut awaited, mut expiry) = (Vec::new(), None);
         while let Some((key, value)) = cursor.row() {
             if let Some((record, position)) = Record::in_row(key, value)? {
                 let record = inquiry.examine(name, record)?;
@@ -215,6 +259,7 @@ impl Census {
                         how => self.ledger.note(how.map_or(Word::Dead, Word::Kept), key, bytes.start, block),
                     }
                 })?;
+                expiry = sorter.expiry().or(expiry);
                 self.dead += usize::from(!matters);
                 let supersedes = supersedes(&record.change);
                 if floor.contains(position) {
@@ -227,6 +272,7 @@ impl Census {
             }
             cursor.advance()?;
         }
+        self.await_expiry(name, expiry);
         // These may have come first, when nothing made them suspects. The floor passes a log's lowest first.
         awaited.sort_unstable_by_key(|position| (position.lane, position.log, position.end));
         awaited.dedup_by(|higher, lowest| higher.same_log(lowest));

@@ -6,11 +6,12 @@
 use std::collections::BTreeSet;
 
 use plait_model::Block;
+use plait_model::history::Amount;
 use plait_model::usage::{Region, Survey, Usage};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::blocks::Blocks;
+use super::blocks::{Amounts, Blocks};
 use super::scratch::Scratch;
 use super::sorter::Use;
 use crate::error::Result;
@@ -19,7 +20,7 @@ use crate::error::Result;
 const REVISED: u64 = 256;
 
 /// The last verdict on a piece counts, whether it came before or after the piece was entered.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Word {
     /// Said at most once, and no verdict.
     Entered(Use),
@@ -43,6 +44,8 @@ struct Count {
     bytes: u64,
     /// The bytes on which verdicts have come since they were last counted.
     revised: u64,
+    /// As of that count.
+    history: Vec<Amount>,
 }
 
 pub struct Ledger {
@@ -63,25 +66,27 @@ impl Ledger {
             count.bytes += if word == Word::Dead { 0 } else { len };
             count.revised += if matches!(word, Word::Entered(_)) { 0 } else { len };
             let start = (range.start - region.range().start) as u32;
-            self.entries.push(region, &Entry { word, piece, start, len: len as u32 });
+            self.entries.push(region, &Entry { word: word.clone(), piece, start, len: len as u32 });
         }
     }
 
-    fn in_use(entries: &Scratch<Region>, region: Region) -> Result<Blocks> {
+    fn in_use(entries: &Scratch<Region>, region: Region) -> Result<(Blocks, Vec<Amount>)> {
         let entries: Vec<Entry> = entries.read(region)?;
         let revisions =
             entries.iter().enumerate().filter(|(_, entry)| !matches!(entry.word, Word::Entered(_)));
         let last: FxHashMap<_, _> = revisions.map(|(at, entry)| ((entry.piece, entry.start), at)).collect();
-        let mut blocks = Blocks::default();
+        let (mut blocks, mut amounts) = (Blocks::default(), Amounts::default());
         for (at, entry) in entries.iter().enumerate() {
-            if let Word::Entered(how) | Word::Kept(how) = entry.word
+            if let Word::Entered(how) | Word::Kept(how) = &entry.word
                 && last.get(&(entry.piece, entry.start)).is_none_or(|&last| last == at)
             {
                 let from = region.range().start + u64::from(entry.start);
-                blocks.add(from..from + u64::from(entry.len), how);
+                let range = from..from + u64::from(entry.len);
+                amounts.add(&range, how);
+                blocks.add(range, how);
             }
         }
-        Ok(blocks)
+        Ok((blocks, amounts.finish()))
     }
 
     /// Lists up to `room` blocks in the `listed` regions.
@@ -94,15 +99,15 @@ impl Ledger {
         for (&region, count) in &mut self.counts {
             let (is_listed, mut usage) = (listed.contains(&region), Usage::default());
             if is_listed || count.revised > count.bytes / REVISED {
-                let blocks = Self::in_use(&self.entries, region)?;
-                *count = Count { bytes: blocks.bytes(), revised: 0 };
+                let (blocks, history) = Self::in_use(&self.entries, region)?;
+                *count = Count { bytes: blocks.bytes(), revised: 0, history };
                 if is_listed && blocks.count() <= room {
                     room -= blocks.count();
                     blocks.list_in(&mut usage);
                 }
             }
             if count.bytes > 0 {
-                survey.insert(region, Usage { bytes: count.bytes, ..usage });
+                survey.insert(region, Usage { bytes: count.bytes, history: count.history.clone(), ..usage });
             } else {
                 self.entries.remove(region);
             }

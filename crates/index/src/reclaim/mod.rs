@@ -3,10 +3,12 @@
 //! A pass over all records answers a survey, and leaves a census. Later surveys only bring the census up to
 //! date, and a new pass replaces it whenever it cannot tell, or a pass would be quicker.
 
+mod ageing;
 mod blocks;
 mod census;
 mod ledger;
 mod pass;
+mod past;
 mod pruned;
 mod scratch;
 mod sorter;
@@ -16,15 +18,17 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
+use plait_model::history::History;
 use plait_model::ranges::LaneRanges;
 use plait_model::topology::Lost;
 use plait_model::usage::{Listed, Region, Survey};
-use plait_model::{Ranges, Retained, View};
+use plait_model::{Ranges, Retained};
 
 pub use self::census::Census;
 use self::pass::Pass;
 pub use self::pruned::Pruned;
 use crate::absent::Absent;
+use crate::conflicts::Contested;
 use crate::error::{Error, Result};
 use crate::record::Record;
 use crate::table::{Frontier, Table};
@@ -38,6 +42,8 @@ pub struct Inquiry<'a> {
     /// Covers the horizon. The table may have more.
     pub frontier: Frontier,
     pub retained: &'a Arc<Retained>,
+    pub history: &'a Arc<History>,
+    pub contested: &'a Contested,
     pub lost: &'a [Lost],
     /// The site may lack the bytes in these.
     pub lacked: &'a Arc<LaneRanges>,
@@ -52,10 +58,6 @@ pub struct Inquiry<'a> {
 impl Inquiry<'_> {
     fn absent(&self) -> Absent<'_> {
         Absent { lost: self.lost, lacked: self.lacked }
-    }
-
-    fn floor(&self) -> View {
-        self.retained.floor.clone().into()
     }
 
     /// Readies a record to be judged. A site gives up no version for one whose bytes it lacks.
@@ -100,8 +102,8 @@ impl Inquiry<'_> {
         let pass = Pass::over(self, &mut census)?;
         let had_dead = census.is_worth_pruning(self);
         if had_dead {
-            pruned.raise(self.retained, self.lost);
-            match pass.prune(self) {
+            pruned.raise(self.retained, self.history, self.lost);
+            match pass.prune(self, &pruned.history()) {
                 Ok(removed) => census.pruned(removed),
                 // The survey is what makes room.
                 Err(Error::NoRoom) => census.pruned(0),

@@ -1,12 +1,13 @@
 //! One pass over all of a replica's records, and the removal of those that are dead.
 
 use plait_model::Block;
+use plait_model::history::History;
 use plait_model::usage::{Region, Survey, Usage};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::blocks::Blocks;
+use super::blocks::{Amounts, Blocks};
 use super::pruned::{PRUNED_BY, Pruned};
-use super::sorter::{Sorter, Use};
+use super::sorter::{Floor, Sorter, Use};
 use super::{Census, Inquiry};
 use crate::error::Result;
 use crate::key;
@@ -17,6 +18,7 @@ use crate::table::Sieve;
 struct Count {
     bytes: u64,
     blocks: Option<Blocks>,
+    history: Amounts,
 }
 
 /// What a pass has found. It does not rest on the census, which has no room on a full disk.
@@ -34,8 +36,8 @@ impl Pass {
         let listed = inquiry
             .listed
             .iter()
-            .map(|&region| (region, Count { bytes: 0, blocks: Some(Blocks::default()) }));
-        let floor = inquiry.floor();
+            .map(|&region| (region, Count { blocks: Some(Blocks::default()), ..Count::default() }));
+        let floor = Floor::of(inquiry.retained);
         let (room, mut sorter) = (inquiry.tuning.listed_blocks, Sorter::new(inquiry, &floor));
         let mut pass = Self { regions: listed.collect(), room, dead_in_parts: FxHashSet::default() };
         census.fill(inquiry, &mut |key, record, position, enter| {
@@ -43,22 +45,23 @@ impl Pass {
             if sorter.may_keep_bytes() {
                 record.blocks(inquiry.table, key::name_of(key), |bytes, block| {
                     if let Some(how) = sorter.use_of(record, bytes.clone(), block) {
-                        pass.count(block, how);
+                        pass.count(block, &how);
                         enter(bytes.start, block, how);
                     }
                 })?;
             } else if !matters {
                 pass.dead_in_parts.extend(record.in_parts.then(|| key.into()));
             }
-            Ok(matters)
+            Ok((matters, sorter.expiry()))
         })?;
         Ok(pass)
     }
 
-    fn count(&mut self, block: Block, how: Use) {
+    fn count(&mut self, block: Block, how: &Use) {
         for (region, range) in Region::split(block.lane, block.range()) {
             let count = self.regions.entry(region).or_default();
             count.bytes += range.end - range.start;
+            count.history.add(&range, how);
             match &mut count.blocks {
                 Some(blocks) if self.room > 0 => {
                     self.room -= 1;
@@ -71,8 +74,8 @@ impl Pass {
     }
 
     /// Removes dead records from the table, and says how many. Any that stay are harmless.
-    pub fn prune(&self, inquiry: &Inquiry) -> Result<usize> {
-        let floor = inquiry.floor();
+    pub fn prune(&self, inquiry: &Inquiry, left: &History) -> Result<usize> {
+        let floor = Floor::of(inquiry.retained);
         let (mut sorter, mut removed) = (Sorter::new(inquiry, &floor), 0);
         let mut keeps = |key: &[u8], value: &[u8]| {
             if key::is_part(key) {
@@ -87,15 +90,15 @@ impl Pass {
             Ok(stays)
         };
         inquiry.table.prune(Sieve {
-            first: (PRUNED_BY, &Pruned::row(inquiry.retained, inquiry.lost)),
+            first: (PRUNED_BY, &Pruned::row(inquiry.retained, left, inquiry.lost)),
             keeps: &mut keeps,
         })?;
         Ok(removed)
     }
 
     pub fn into_survey(self) -> Survey {
-        let usage = |Count { bytes, blocks }| {
-            let mut usage = Usage { bytes, ..Usage::default() };
+        let usage = |Count { bytes, blocks, history }| {
+            let mut usage = Usage { bytes, history: history.finish(), ..Usage::default() };
             blocks.into_iter().for_each(|blocks| blocks.list_in(&mut usage));
             usage
         };

@@ -4,9 +4,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use parking_lot::RwLock;
-use plait_model::query::Ask;
+use plait_model::history::History;
+use plait_model::query::{Ask, Query};
 use plait_model::topology::Lost;
-use plait_model::{Cut, OrderKey, Position, Retained, View, codec};
+use plait_model::{Cut, OrderKey, Position, Retained, Time, View, codec};
 
 use crate::error::{Error, Result};
 use crate::key;
@@ -23,6 +24,8 @@ const RULES: u8 = 1;
 #[derive(Default)]
 pub struct Pruned {
     by: RwLock<(Arc<Retained>, Weak<Cut>)>,
+    /// What it has kept below that floor.
+    history: RwLock<Arc<History>>,
     /// How many ranges had been declared lost by then.
     losses: AtomicUsize,
     /// Which ones. A table from before 0.8.0 learns that from the first check.
@@ -47,23 +50,37 @@ impl Pruned {
                 .map(|(retained, losses, _, lost): (_, _, u8, _)| ((retained, losses), lost))
                 .or_else(|_| unlisted(row).map(|by| (by, Vec::new())))
         };
-        let ((retained, losses), lost) = scan.row().map(decode).transpose()?.unwrap_or_default();
+        let with_history = |row @ (_, value)| {
+            let without = |by: ((Arc<Retained>, _), _)| (History::back_to(by.0.0.floor.time), by);
+            codec::decode(value, "floor of the index")
+                .map(|(retained, losses, _, lost, history): (_, _, u8, _, _)| {
+                    (history, ((retained, losses), lost))
+                })
+                .or_else(|_| decode(row).map(without))
+        };
+        let (history, ((retained, losses), lost)) =
+            scan.row().map(with_history).transpose()?.unwrap_or_default();
+        let history = RwLock::new(history.into());
         let (mut cursor, mut unmet) = (Cursor::range(table, key::UNMET, key::past(key::UNMET))?, Vec::new());
         while let Some((row, _)) = cursor.row() {
             unmet.push(key::parse_record(row)?.1);
             cursor.advance()?;
         }
         let by = RwLock::new((retained, Weak::new()));
-        Ok(Self { by, losses: AtomicUsize::new(losses), lost: lost.into(), unmet: unmet.into() })
+        Ok(Self { by, history, losses: AtomicUsize::new(losses), lost: lost.into(), unmet: unmet.into() })
     }
 
     /// The value for [`PRUNED_BY`].
-    pub fn row(retained: &Retained, lost: &[Lost]) -> Vec<u8> {
-        codec::encode(&(retained, lost.len(), RULES, lost))
+    pub fn row(retained: &Retained, history: &History, lost: &[Lost]) -> Vec<u8> {
+        codec::encode(&(retained, lost.len(), RULES, lost, history))
     }
 
     pub fn by(&self) -> Arc<Retained> {
         self.by.read().0.clone()
+    }
+
+    pub fn history(&self) -> Arc<History> {
+        self.history.read().clone()
     }
 
     pub fn lost(&self) -> Vec<Lost> {
@@ -71,7 +88,12 @@ impl Pruned {
     }
 
     /// Must come before the rows go.
-    pub fn raise(&self, retained: &Arc<Retained>, lost: &[Lost]) {
+    pub fn raise(&self, retained: &Arc<Retained>, history: &History, lost: &[Lost]) {
+        // A restored site can claim more than is left here.
+        let (mut left, before) = (History { marks: Vec::new(), ..history.clone() }, self.history());
+        Arc::make_mut(&mut left.reach).join(&before.reach);
+        left.leased.follow(&before.leased, &self.by().floor);
+        *self.history.write() = left.into();
         *self.lost.write() = lost.into();
         self.losses.store(lost.len(), SeqCst);
         *self.by.write() = (retained.clone(), Weak::new());
@@ -112,16 +134,26 @@ impl Pruned {
         if self.by.read().1.as_ptr() == Arc::as_ptr(&view.cut) {
             return Ok(());
         }
-        let retained = self.by();
+        let (retained, history) = (self.by(), self.history());
         if view.cut.covers(&retained.floor) {
             let (latest, covering) = &mut *self.by.write();
             if Arc::ptr_eq(latest, &retained) {
                 *covering = Arc::downgrade(&view.cut);
             }
-        } else if !asks.iter().all(|ask| retained.keeps(&ask.container, view)) {
+        } else if !asks.iter().all(|ask| {
+            matches!(ask.query, Query::AsOf(..))
+                || retained.keeps(&ask.container, view)
+                || history.leased.keeps(&ask.container, &view.cut)
+        }) {
             return Err(Error::Expired);
         }
         Ok(())
+    }
+
+    /// Whether the record may have superseded some that are pruned.
+    pub fn may_have_gone_by(&self, name: &[u8], time: Time, position: Position) -> bool {
+        let reach = |container| self.history().reach.of_path(&container, key::path_of(name));
+        self.by().floor.contains(position) && key::checked_container(name).is_some_and(|it| time <= reach(it))
     }
 
     /// Whether records that an earlier cut showed may be gone. What superseded them is not, so a watch or follow can
@@ -148,8 +180,8 @@ mod tests {
             rows.push(PRUNED_BY, &[value]);
             Pruned::of(&MemoryTable::holding(rows)).unwrap()
         };
-        assert!(opened(&Pruned::row(&retained, &lost)).check_losses(&lost).is_ok());
-        assert_eq!(opened(&Pruned::row(&retained, &lost)).lost(), lost);
+        assert!(opened(&Pruned::row(&retained, &History::default(), &lost)).check_losses(&lost).is_ok());
+        assert_eq!(opened(&Pruned::row(&retained, &History::default(), &lost)).lost(), lost);
         let unlisted = opened(&codec::encode(&(&retained, lost.len(), RULES)));
         assert!(unlisted.check_losses(&lost).is_ok());
         assert_eq!(unlisted.lost(), lost);

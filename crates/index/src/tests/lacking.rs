@@ -66,7 +66,13 @@ fn a_site_keeps_all_that_a_loss_of_what_it_lacks_can_bring_back() {
         let ranges = Arc::new(lacked.iter().map(|&id| (LaneId(1), id..id + 4)).collect());
         let (horizon, listed) =
             (Arc::new(pruned.cut.clone()), [Region { lane: LaneId(1), number: 0 }].into());
-        let survey = pruned.replica.survey_twice((&retained, None), &horizon, (&[], &ranges), &listed, true);
+        let survey = pruned.replica.survey_twice(
+            (&retained, None, &super::rig::no_history()),
+            &horizon,
+            (&[], &ranges),
+            &listed,
+            true,
+        );
         let used = survey.unwrap().unwrap().0.into_values().flat_map(|it| it.ranges.unwrap().ranges());
         let kept: Ranges = used.flatten().collect();
 

@@ -30,7 +30,13 @@ fn pieces(asker: &Asker, offset: u64) -> Vec<Piece> {
 fn kept(s: &Script, lacked: &[u64], lost: &[Lost]) -> Vec<u64> {
     let lacked = Arc::new(lacked.iter().map(|&id| (LaneId(1), id..id + 4)).collect());
     let (retained, listed) = (retained(&s.cut, &[]), [Region { lane: LaneId(1), number: 0 }].into());
-    let survey = s.replica.survey_twice((&retained, None), &retained.horizon, (lost, &lacked), &listed, true);
+    let survey = s.replica.survey_twice(
+        (&retained, None, &super::rig::no_history()),
+        &retained.horizon,
+        (lost, &lacked),
+        &listed,
+        true,
+    );
     let ranges = survey.unwrap().unwrap().0.into_values().flat_map(|usage| usage.ranges.unwrap().ranges());
     ranges.flatten().map(|range| range.start).collect()
 }

@@ -254,3 +254,7 @@ impl Asker<'_> {
         }
     }
 }
+
+pub fn no_history() -> Arc<plait_model::history::History> {
+    plait_model::history::History::back_to(u64::MAX).into()
+}

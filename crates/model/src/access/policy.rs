@@ -1,4 +1,4 @@
-//! Revocations and quotas. Any two policies join into one that has both, so they spread in any order.
+//! Revocations, quotas and settings of history. Any two policies join into one that has both, so they spread in any order.
 //!
 //! A node that may have missed a revocation keeps each act under its author's name. The act is in force, but goes if
 //! that author turns out to be revoked.
@@ -13,8 +13,9 @@ use super::{
     Bearer, Credential, FormerKeys, KeyId, Quota, QuotaSetting, RevocationId, Revocations, Secret, Setters,
     Spare,
 };
+use crate::history::{LengthSetting, Settings};
 use crate::ids::DAY;
-use crate::{Container, LaneId, LogId, NodeId, Position, Time, codec};
+use crate::{Container, LaneId, LogId, NodeId, Path, Position, Time, codec};
 
 /// Secrets that are this much older than the newest are forgotten.
 pub(super) const SECRETS_KEPT: Time = 7 * DAY;
@@ -37,6 +38,8 @@ pub enum Act {
     Withdraw(FormerKeys),
     /// Among unchecked acts: their author has shown the authority's key, so nothing waits for them to be undone.
     HoldsAuthority,
+    KeepHistory(Container, LengthSetting),
+    ClearHistory(Container, Path, Time),
 }
 
 impl Act {
@@ -71,6 +74,7 @@ pub struct Policy {
     /// Acts whose authors have yet to be checked against another site's revocations. All the rest is for good.
     pub unchecked: Unchecked,
     pub setters: Setters,
+    pub history: Box<Settings>,
 }
 
 impl Policy {
@@ -154,7 +158,22 @@ impl Policy {
         });
         let admitted = self.admitted.iter().map(|&(lane, log)| Act::Admit(lane, log));
         let withdrawn = self.former_keys.iter().cloned().map(Act::Withdraw);
-        keys.chain(subjects).chain(quotas).chain(spared).chain(admitted).chain(withdrawn)
+        let lengths = self.history.lengths.iter().map(|(it, &setting)| Act::KeepHistory(it.clone(), setting));
+        let cleared = self.history.cleared.iter().flat_map(|(container, paths)| {
+            paths.iter().map(|(path, &time)| Act::ClearHistory(container.clone(), path.clone(), time))
+        });
+        keys.chain(subjects)
+            .chain(quotas)
+            .chain(spared)
+            .chain(admitted)
+            .chain(withdrawn)
+            .chain(lengths)
+            .chain(cleared)
+    }
+
+    /// Its acts that `old` lacks.
+    pub fn acts_since(&self, old: &Policy) -> impl Iterator<Item = Act> {
+        self.acts().filter(|act| !old.has(act))
     }
 
     /// Whether it has the act for good, or a later one in its place.
@@ -169,6 +188,10 @@ impl Policy {
             Act::Admit(lane, log) => self.admitted.contains(&(*lane, *log)),
             Act::Withdraw(list) => self.former_keys.iter().any(|it| it.covers(list)),
             Act::HoldsAuthority => true,
+            Act::KeepHistory(container, setting) => self.history.lengths.get(container) >= Some(setting),
+            Act::ClearHistory(container, path, time) => {
+                self.history.cleared.get(container).and_then(|paths| paths.get(path)) >= Some(time)
+            }
         }
     }
 
@@ -188,6 +211,10 @@ impl Policy {
                 lists.insert(list);
             }
             Act::HoldsAuthority => {}
+            Act::KeepHistory(container, setting) => _ = self.history.lengths.insert(container, setting),
+            Act::ClearHistory(container, path, time) => {
+                _ = self.history.cleared.entry(container).or_default().insert(path, time)
+            }
         }
     }
 

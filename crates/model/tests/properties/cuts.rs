@@ -110,7 +110,7 @@ proptest! {
     #[test]
     fn an_abridged_cut_is_restored_exactly_or_not_at_all(view in cut(), floor in cut(), bar in cut(), leased: bool) {
         let (view, floor) = (Cut { retired: 0, ..join(&view, &floor) }, Arc::new(floor));
-        let maker = Pledge { bar: floor.clone(), retained: Arc::new(Retained { floor, ..Retained::default() }) };
+        let maker = Pledge { bar: floor.clone(), retained: Arc::new(Retained { floor, ..Retained::default() }), ..Pledge::default() };
         let mut bar = join(&bar, &maker.bar);
         if leased {
             bar.meet(&view);

@@ -9,6 +9,6 @@ mod values;
 pub use client::ClientConfig;
 pub(crate) use client::save_client;
 pub use file::{ConfigError, Source, save, save_toml};
-pub use node::{NodeConfig, NodeFile, check_folder, parse_retention, parse_wait};
+pub use node::{NodeConfig, NodeFile, check_folder, parse_history, parse_retention, parse_wait};
 pub use topology::{load_topology, save_topology};
 pub use values::{Address, parse_size};

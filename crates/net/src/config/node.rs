@@ -39,7 +39,12 @@ pub struct NodeConfig {
     pub repair_after: Option<Duration>,
     /// How long a view stays readable, and deleted data stored.
     pub retention: Option<Duration>,
+    /// How long replaced and deleted versions stay beyond that.
+    pub history: Duration,
 }
+
+const HISTORY: Duration = Duration::ZERO;
+const LONGEST_HISTORY: Duration = Duration::from_secs(3653 * 86_400);
 
 /// A node's file as it is written, for programs that edit one.
 #[derive(Serialize, Deserialize)]
@@ -57,6 +62,7 @@ pub struct NodeFile {
     audit: Option<PathBuf>,
     audit_limit: Option<Spanned<String>>,
     retention: Option<Spanned<String>>,
+    history: Option<Spanned<toml::Value>>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     routes: BTreeMap<String, Spanned<Address>>,
 }
@@ -71,6 +77,14 @@ pub fn parse_retention(text: &str) -> Result<Duration, String> {
     let allowed = |window: &Duration| (Duration::from_secs(1)..=LONGEST_WAIT).contains(window);
     let window = humantime::parse_duration(text).ok().filter(allowed);
     window.ok_or_else(|| format!("{text:?} is not a duration such as \"10m\", from 1 second to 30 days"))
+}
+
+/// Parses a length of history. Zero turns it off.
+pub fn parse_history(text: &str) -> Result<Duration, String> {
+    let length = if text == "0" { Some(Duration::ZERO) } else { humantime::parse_duration(text).ok() };
+    length
+        .filter(|length| *length <= LONGEST_HISTORY)
+        .ok_or_else(|| format!("{text:?} is not 0, or a duration such as \"1day\" of up to 10 years"))
 }
 
 /// Parses how long to wait before a repair.
@@ -128,6 +142,10 @@ impl NodeConfig {
             |text: Spanned<String>| parse_wait(text.as_ref()).map_err(|e| source.error_at(&text, e));
         let retention =
             |text: Spanned<String>| parse_retention(text.as_ref()).map_err(|e| source.error_at(&text, e));
+        let history = |value: Spanned<toml::Value>| {
+            let text = value.as_ref().as_str().map_or_else(|| value.as_ref().to_string(), Into::into);
+            parse_history(&text).map_err(|e| source.error_at(&value, e))
+        };
         for (key, folder) in [("data", Some(&file.data)), ("audit", file.audit.as_ref())] {
             // A node that has run keeps its folder, whatever that is called.
             if let Some(folder) = folder.filter(|folder| !source.beside(folder).exists()) {
@@ -147,6 +165,7 @@ impl NodeConfig {
             space_limit: file.space_limit.map(size).transpose()?,
             repair_after: file.repair_after.map(duration).transpose()?,
             retention: file.retention.map(retention).transpose()?,
+            history: file.history.map(history).transpose()?.unwrap_or(HISTORY),
             topology,
         })
     }
@@ -179,6 +198,7 @@ impl NodeFile {
             audit: None,
             audit_limit: None,
             retention: None,
+            history: None,
             routes: BTreeMap::new(),
         }
     }
@@ -203,6 +223,10 @@ impl NodeFile {
 
     pub fn set_retention(&mut self, window: Duration) {
         self.retention = Some(unplaced(humantime::format_duration(window).to_string()));
+    }
+
+    pub fn set_history(&mut self, length: Duration) {
+        self.history = Some(unplaced(humantime::format_duration(length).to_string().into()));
     }
 
     /// Sets where to dial other nodes. A node that has yet to join is named by its id, such as `2.5`.

@@ -51,6 +51,7 @@ pub struct Settings {
     pub space_limit: Option<u64>,
     pub repair_after: Option<Duration>,
     pub retention: Option<Duration>,
+    pub history: Option<Duration>,
 }
 
 impl Settings {
@@ -65,6 +66,9 @@ impl Settings {
         }
         if let Some(window) = self.retention {
             file.set_retention(window);
+        }
+        if let Some(length) = self.history {
+            file.set_history(length);
         }
     }
 }
@@ -201,10 +205,10 @@ impl Deployment {
         in_parallel(&folders.filter(|folder| folder.is_dir()).collect::<Vec<_>>(), copy)
     }
 
-    /// Writes the given thread count, space limit, repair delay and retention window into every node's file.
+    /// Writes the given thread count, space limit, repair delay, retention window and history into every node's file.
     pub fn tune_nodes(&self, settings: &Settings) -> Result<(), ConfigError> {
-        let Settings { threads, space_limit, repair_after, retention, .. } = *settings;
-        if (threads, space_limit, repair_after, retention) == (None, None, None, None) {
+        let Settings { threads, space_limit, repair_after, retention, history, .. } = *settings;
+        if (threads, space_limit, repair_after, retention, history) == (None, None, None, None, None) {
             return Ok(());
         }
         for node in self.topology.member_ids() {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use plait_model::access::{Allowance, Shown};
 use plait_model::cut::{EVERY_LOG, keep_highest};
+use plait_model::history::AsOf;
 use plait_model::{Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time};
 use rustc_hash::FxHashMap;
 
@@ -74,6 +75,12 @@ impl Default for Past {
 impl Past {
     pub(super) fn basis(&self) -> Basis {
         self.basis.clone()
+    }
+
+    /// The same, for a session that reads as of an earlier time.
+    pub fn as_of(mut self, as_of: Option<AsOf>) -> Self {
+        self.basis.as_of = as_of;
+        self
     }
 
     pub(super) fn horizon(&self) -> Horizon {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use plait_model::access::{Allowance, KeyId, Policy, Quota, SessionKey, Shown, Usage, Voucher};
 use plait_model::change::Payload;
 use plait_model::cut::EVERY_LOG;
+use plait_model::history::{AsOf, HistoryQuery, Steps};
 use plait_model::late::{Fate, Fills};
 use plait_model::lost::{Hidden, LostQuery};
 use plait_model::page::Pages;
@@ -140,6 +141,8 @@ pub struct Basis {
     pub own: Vec<Position>,
     /// The view is to be a dependency, so its cut may leave nothing out.
     pub whole: bool,
+    /// The session reads the past.
+    pub as_of: Option<AsOf>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -244,6 +247,9 @@ pub enum Read {
     },
     /// About the container's writes that do not show.
     Lost(LostQuery),
+    History(HistoryQuery),
+    /// For all containers that the credentials can read.
+    ConflictCounts,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -469,5 +475,7 @@ pub enum Value {
     Keys(BTreeMap<NodeId, Option<KeyId>>),
     AnyVoid(bool),
     Lost(Pages<Hidden>),
+    History(Pages<Steps>),
+    ConflictCounts(Vec<(Container, u64)>),
     Authors(Vec<Option<String>>),
 }

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use plait_model::history::{History, Leased, Reach};
 use plait_model::ranges::LaneRanges;
 use plait_model::retained::Claim;
 use plait_model::status::FloorHold;
@@ -61,6 +62,16 @@ pub struct Consent {
     /// Its bar, if that goes beyond the survey's.
     pub bar: Option<Arc<Cut>>,
     pub count: Option<Arc<Count>>,
+    pub history: HistoryWish,
+}
+
+/// What a node wants of its site's history.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HistoryWish {
+    pub length: Duration,
+    /// Its disk has no room for more.
+    pub reach: Reach,
+    pub leased: Leased,
 }
 
 /// No node of a site will acknowledge a record that `bar` does not allow, and those acknowledged lie below `ends`.
@@ -97,6 +108,7 @@ pub struct Revision {
     /// It follows the revisions from this one on.
     pub oldest: u64,
     pub retained: Arc<Retained>,
+    pub history: Arc<History>,
     pub permit: Arc<Permit>,
     /// It covers the parts of the site's cut of which it has no copy with its bytes. What the records
     /// that name those would replace stays: it may be all that is left if another site is lost.

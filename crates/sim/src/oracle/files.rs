@@ -298,9 +298,7 @@ impl Files {
     /// rename has put it in another file.
     pub fn is_void(&self, path: &Path, view: &OpSet, key: OrderKey, op: OpId) -> bool {
         let mut before = self.shown(path, |op, at| view.has_at(op, at));
-        before.retain(|&(other, _, entry)| {
-            other <= key || (matches!(entry, Entry::MovedAway(..)) && !entry.passes(key))
-        });
+        before.retain(|&(other, ..)| other <= key);
         let took = self.carriers.get(&op).into_iter().flatten().copied();
         !self.fold(path, before).writers().any(|it| it == op)
             && !took.chain(self.renames_that_missed(op)).any(|rename| view.has_at(rename, path))

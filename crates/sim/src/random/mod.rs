@@ -50,6 +50,7 @@ fn shapes(seed: u64, emphasis: Emphasis) -> Vec<Shape> {
             cap_mbit: if seed.is_multiple_of(3) && !emphasis.large_renames { 8 } else { 0 },
             remote_copies: if rng.random_ratio(1, 4) { 1 } else { 2 },
             retention: ms([200, 200, 200, 500, 1500][seed as usize % 5]),
+            history: ms([0, 0, 0, 600, 2000, 2000, 5000][seed as usize % 7]),
         }
     };
     (0..sites).map(shape).collect()

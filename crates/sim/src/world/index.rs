@@ -59,10 +59,10 @@ impl Indexes {
                     }
                 }
             }
-            IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes } => {
+            IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes, history } => {
                 let survey = |replica: &Replica| {
                     replica.survey_twice(
-                        (&retained, shown.as_ref()),
+                        (&retained, shown.as_ref(), &history),
                         &horizon,
                         (&topology.lost, &lacked),
                         &listed,

@@ -36,6 +36,7 @@ use self::stranded::Isolation;
 pub use self::trace::Trace;
 use self::trace::Tracer;
 use self::traffic::Traffic;
+use crate::Shape;
 use crate::Tally;
 use crate::oracle::{Oracle, REVIEW_EVERY};
 
@@ -50,6 +51,7 @@ pub struct World {
     pub topology: Topology,
     /// The retention window with which nodes start.
     pub retention: Duration,
+    pub history: Duration,
     /// The sites that the cluster began with.
     first_sites: Vec<SiteId>,
     /// When the oracle was last told of the faults in force.
@@ -79,7 +81,12 @@ impl Luck {
 }
 
 impl World {
-    pub(crate) fn new(seed: u64, topology: Topology, retention: Duration, trace: Trace) -> Self {
+    pub(crate) fn new(
+        seed: u64,
+        topology: Topology,
+        Shape { retention, history, .. }: Shape,
+        trace: Trace,
+    ) -> Self {
         let mut world = Self {
             agenda: Agenda::default(),
             nanos: Arc::default(),
@@ -87,6 +94,7 @@ impl World {
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             topology: topology.clone(),
             retention,
+            history,
             first_sites: topology.sites.iter().map(|site| site.id).collect(),
             reviewed: Now::ZERO,
             hosts: BTreeMap::new(),

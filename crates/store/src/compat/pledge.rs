@@ -1,19 +1,33 @@
-//! Pledges of versions 1 and 2.
+//! Pledges of versions 1 to 3.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use plait_model::history::History;
 use plait_model::patched::{HasCuts, Visit};
-use plait_model::retained::{Pledge, Pledged};
-use plait_model::{Cut, LaneId, Ranges, codec};
+use plait_model::retained::{Intact, Pledge, Pledged};
+use plait_model::{Cut, LaneId, Ranges, Retained, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::register::{Stored, parse, split_record};
 
+#[derive(Clone, Serialize, Deserialize)]
+struct FirstPledge {
+    bar: Arc<Cut>,
+    retained: Arc<Retained>,
+}
+
+impl HasCuts for FirstPledge {
+    fn each_cut(&mut self, visit: &mut Visit<'_>) {
+        self.bar.each_cut(visit);
+        self.retained.each_cut(visit)
+    }
+}
+
 /// Only its pledge still counts. The batches that it disowned are on the disk, and are held like any others.
 #[derive(Clone, Serialize, Deserialize)]
 struct SecondPledged {
-    pledge: Pledge,
+    pledge: FirstPledge,
     roll: (u64, u64),
     disowned: BTreeMap<LaneId, Ranges>,
     evidence: Vec<(u64, Arc<Cut>, BTreeMap<LaneId, Ranges>)>,
@@ -30,9 +44,33 @@ impl Stored for SecondPledged {
     const VERSION: u8 = 2;
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+struct ThirdPledged {
+    pledge: FirstPledge,
+    intact: Intact,
+}
+
+impl HasCuts for ThirdPledged {
+    fn each_cut(&mut self, visit: &mut Visit<'_>) {
+        self.pledge.each_cut(visit);
+        self.intact.horizon.each_cut(visit)
+    }
+}
+
+impl Stored for ThirdPledged {
+    const VERSION: u8 = 3;
+}
+
 /// A slot's sequence number and its value.
 pub fn read(slot: &[u8]) -> Option<(u64, Pledged)> {
-    let second = parse::<SecondPledged>(slot).map(|(sequence, it)| (sequence, it.pledge));
-    let (sequence, pledge) = second.or_else(|| codec::unwrap(1, split_record(slot)?.0, "slot").ok())?;
-    Some((sequence, Pledged { pledge, ..Pledged::default() }))
+    let third = parse::<ThirdPledged>(slot).map(|(sequence, it)| ((sequence, it.pledge), it.intact));
+    let earlier = || {
+        let second = parse::<SecondPledged>(slot).map(|(sequence, it)| (sequence, it.pledge));
+        second.or_else(|| codec::unwrap(1, split_record(slot)?.0, "slot").ok())
+    };
+    let ((sequence, FirstPledge { bar, retained }), intact) =
+        third.or_else(|| Some((earlier()?, Intact::default())))?;
+    // Nothing was kept below the floor.
+    let history = History::back_to(retained.floor.time).into();
+    Some((sequence, Pledged { pledge: Pledge { bar, retained, history }, intact }))
 }

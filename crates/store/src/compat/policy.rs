@@ -1,4 +1,4 @@
-//! Policies of versions 1 and 2.
+//! Policies of versions 1 to 3.
 
 use std::collections::BTreeMap;
 
@@ -30,6 +30,32 @@ impl From<SecondAct> for Act {
 
 /// A slot's record: its sequence number and its value.
 pub fn read(record: &[u8]) -> Option<(u64, Policy)> {
+    read_third(record).or_else(|| read_earlier(record))
+}
+
+fn read_third(record: &[u8]) -> Option<(u64, Policy)> {
+    let (sequence, (revoked, revoked_before, quotas, secrets), (revocations, new_revocation, admitted), rest) =
+        codec::unwrap(3, record, "slot").ok()?;
+    let ((former_keys, unchecked, setters), history) = (rest, Default::default());
+    Some((
+        sequence,
+        Policy {
+            revoked,
+            revoked_before,
+            quotas,
+            secrets,
+            revocations,
+            new_revocation,
+            admitted,
+            former_keys,
+            unchecked,
+            setters,
+            history,
+        },
+    ))
+}
+
+fn read_earlier(record: &[u8]) -> Option<(u64, Policy)> {
     type Added = (BTreeMap<KeyId, BTreeMap<LaneId, Offset>>, BTreeMap<Bearer, Vec<SecondAct>>);
     let first = || Some((codec::unwrap(1, record, "slot").ok()?, Added::default(), Default::default()));
     let ((sequence, revoked, revoked_before, quotas, secrets), (spared, unchecked), setters) =

@@ -6,6 +6,7 @@ use plait_model::batch::{Batch, BatchIndex, Chunk, HEADER, Hint, Part, Record};
 use plait_model::change::Payload;
 use plait_model::compression::Codec;
 use plait_model::disk::Job;
+use plait_model::history::History;
 use plait_model::retained::{Intact, Kept, Pledge, Pledged, Retained};
 use plait_model::topology::{Lost, Member, MemberState, Site};
 use plait_model::{Attrs, Change, Deps, Piece, Position, SiteId, Topology, codec};
@@ -186,18 +187,25 @@ fn the_sample_pledges_are_read() {
     let samples = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests"));
     let kept = vec![Kept { container: "halcyon".try_into().unwrap(), cut: cut(1, 1).into() }];
     let retained = Retained { floor: cut(2, 2).into(), horizon: cut(4, 2).into(), kept: kept.into() };
-    let (dir, pledge) = (tempdir().unwrap(), Pledge { bar: cut(3, 2).into(), retained: retained.into() });
+    let history = History::back_to(retained.floor.time).into();
+    let (dir, pledge) =
+        (tempdir().unwrap(), Pledge { bar: cut(3, 2).into(), retained: retained.into(), history });
     let first = Pledged { pledge, ..Pledged::default() };
     let [checked, gone] = [0..900, 50..70].map(|range| [(LANE, range)].into_iter().collect());
-    let last = Pledged { intact: Intact { horizon: cut(4, 1).into(), checked, gone }, ..first.clone() };
+    let third = Pledged { intact: Intact { horizon: cut(4, 1).into(), checked, gone }, ..first.clone() };
+    let mut last = third.clone();
+    last.pledge.history =
+        History { marks: vec![(std::time::Duration::from_secs(9), 8)], ..History::back_to(7) }.into();
     let slot = dir.path().join("pledge.0");
     let mut rig = Rig::open(dir.path(), options(200));
     rig.send(Job::SavePledge { id: 1, pledge: Arc::new(last.clone()) });
     drop(rig);
     if std::env::var_os("PLAIT_RECORD_PLEDGE").is_some() {
-        fs::write(samples.join("pledge-3"), &fs::read(&slot).unwrap()[..256]).unwrap();
+        fs::write(samples.join("pledge-4"), &fs::read(&slot).unwrap()[..256]).unwrap();
     }
-    for (sample, pledged) in [("pledge-1", first.clone()), ("pledge-2", first), ("pledge-3", last)] {
+    for (sample, pledged) in
+        [("pledge-1", first.clone()), ("pledge-2", first), ("pledge-3", third), ("pledge-4", last)]
+    {
         fs::copy(samples.join(sample), &slot).unwrap();
         assert_eq!(Rig::open(dir.path(), options(200)).recovered.pledge, Some(pledged));
     }

@@ -16,7 +16,8 @@ use crate::rig::Rig;
 
 const FIRST: &[u8] = include_bytes!("../policy-1/policy.0");
 const SECOND: &[u8] = include_bytes!("../policy-2/policy.0");
-const SAMPLE: &[u8] = include_bytes!("../policy-3/policy.0");
+const THIRD: &[u8] = include_bytes!("../policy-3/policy.0");
+const SAMPLE: &[u8] = include_bytes!("../policy-4/policy.0");
 const COUNTS: &[u8] = include_bytes!("../policy-3/counts.0");
 
 fn first_policy() -> Policy {
@@ -89,5 +90,8 @@ fn a_policy_is_saved_and_read_as_in_the_sample() {
     drop(rig);
     let stored = fs::read(dir.path().join("policy.0")).unwrap();
     assert!(stored.starts_with(SAMPLE) && !SAMPLE.is_empty());
-    assert_eq!(Rig::open(dir.path(), Options::default()).recovered.policy, policy());
+    for sample in [SAMPLE, THIRD] {
+        fs::write(dir.path().join("policy.0"), sample).unwrap();
+        assert_eq!(Rig::open(dir.path(), Options::default()).recovered.policy, policy());
+    }
 }

@@ -1,6 +1,7 @@
 //! The cutter's part in raising the floor. [`crate::floor`] has the steps.
 
 mod abandoned;
+mod archivist;
 mod catalog;
 mod reviser;
 mod scene;

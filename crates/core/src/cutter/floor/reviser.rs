@@ -12,6 +12,7 @@ use plait_protocol::wire::floor::{Permit, Revision};
 use plait_protocol::wire::round::Presence;
 
 use super::abandoned;
+use super::archivist::Archivist;
 use super::catalog::CatalogRead;
 use super::scene::Scene;
 use crate::cutter::census;
@@ -41,8 +42,9 @@ pub struct Reviser {
     pub heard: Arc<Cut>,
     pub current: Option<Arc<Revision>>,
     draft: Option<Draft>,
-    /// Paces the revisions that only follow what the site lacks.
+    /// Paces the revisions that only follow what the site lacks, or its history.
     following: Every,
+    pub archivist: Archivist,
 }
 
 fn join(cut: &mut Arc<Cut>, other: &Cut) {
@@ -67,6 +69,7 @@ impl Reviser {
             current: None,
             draft: None,
             following: Every::default(),
+            archivist: Archivist::new(cx),
         }
     }
 
@@ -131,7 +134,10 @@ impl Reviser {
     pub fn check(&mut self, cx: &mut Context, scene: &Scene, checks: &Checks, promised: Option<&Cut>) {
         let is_wanted = self.current.as_ref().map_or(0, |it| it.id) < checks.wanted()
             || (self.following.due(cx.now(), cx.survey_period() * 2)
-                && self.current.as_ref().is_some_and(|it| *it.lacked != lacked(cx, scene)));
+                && self
+                    .current
+                    .as_ref()
+                    .is_some_and(|it| *it.lacked != lacked(cx, scene) || self.archivist.has_news(cx)));
         // A floor that the site has promised usually follows by agreement, and with a permit.
         let takes_word = checks.are_awaited(cx.now()) || !promised.is_some_and(|bar| bar.covers(&self.heard));
         // A silent site may have thinned copies by a floor that nobody else remembers. The bar covers that.
@@ -174,13 +180,24 @@ impl Reviser {
         });
         drop(is_left);
         let kept = if kept == *before.kept { before.kept.clone() } else { kept.into() };
+        let history = self.archivist.advance(cx, &floor);
         let retained = Arc::new(Retained { floor, horizon, kept });
         let follows = |it: &&Arc<Revision>| retained.follows(&it.retained) && !retained.resumes(&it.retained);
         let oldest = self.current.as_ref().filter(follows).map_or(id, |it| it.oldest);
         let permit = if !permit.processes.is_empty() && checks.permit(id) { permit } else { Arc::default() };
         Some(
             self.current
-                .insert(Arc::new(Revision { term, id, oldest, retained, permit, lacked, losses, shown }))
+                .insert(Arc::new(Revision {
+                    term,
+                    id,
+                    oldest,
+                    retained,
+                    history,
+                    permit,
+                    lacked,
+                    losses,
+                    shown,
+                }))
                 .clone(),
         )
     }

@@ -52,7 +52,8 @@ impl Surveyor {
         Self { topology, site, accounts, sent, agreement, reviser: Reviser::new(cx), stepping, bar }
     }
 
-    pub fn consented(&mut self, cx: &mut Context, from: NodeId, consent: Consent) {
+    pub fn consented(&mut self, cx: &mut Context, from: NodeId, mut consent: Consent) {
+        self.reviser.archivist.wished(cx, from, std::mem::take(&mut consent.history));
         self.site.consented(cx, from, consent);
     }
 

@@ -1,6 +1,6 @@
 //! Fetches blocks from whichever nodes hold them, and checks each against its writer's checksum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use plait_model::change::Flaw;
@@ -20,6 +20,8 @@ struct Fetch {
     /// Each with how many holders have been asked for it.
     lacking: BTreeMap<Block, usize>,
     got: Blocks,
+    /// The holders that have said that they lack the first block that is still wanted.
+    denials: (Option<Block>, BTreeSet<NodeId>),
     requests: Vec<RequestId>,
     /// Those of them that wait for another site, and are not hedged.
     afar: Vec<RequestId>,
@@ -56,6 +58,7 @@ impl Fetcher {
         let fetch = Fetch {
             lacking,
             got: Blocks::default(),
+            denials: Default::default(),
             requests: Vec::new(),
             afar: Vec::new(),
             rounds: 0,
@@ -136,6 +139,12 @@ impl Fetcher {
                     fetch.got.extend(opened.ok().map(|bytes| (block, bytes)));
                     continue;
                 }
+                None if fetch.lacking.keys().next() == Some(&block) => {
+                    if fetch.denials.0.replace(block) != Some(block) {
+                        fetch.denials.1.clear();
+                    }
+                    fetch.denials.1.insert(from);
+                }
                 None => {}
             }
             failed.push(block);
@@ -145,6 +154,24 @@ impl Fetcher {
         }
         self.request(cx, reading, failed, false);
         None
+    }
+
+    /// The readings for one of whose blocks every holder has been asked in vain.
+    pub fn hopeless(&self, cx: &Context) -> impl Iterator<Item = u64> {
+        let is_hopeless = |Fetch { lacking, denials: (block, nodes), .. }: &Fetch| {
+            block.filter(|block| lacking.contains_key(block)).is_some_and(|block| {
+                let mut holders = cx
+                    .directory()
+                    .holders(block.lane)
+                    .filter(|(_, held)| held.run_from(block.offset) > block.offset)
+                    .peekable();
+                holders.peek().is_some() && holders.all(|(node, _)| nodes.contains(&node))
+            })
+        };
+        self.fetches
+            .iter()
+            .filter(move |(_, fetch)| fetch.rounds > 1 && is_hopeless(fetch))
+            .map(|(&reading, _)| reading)
     }
 
     pub fn cancel(&mut self, reading: u64) -> Option<Blocks> {

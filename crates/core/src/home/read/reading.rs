@@ -3,6 +3,7 @@
 mod changes;
 mod cost;
 mod early;
+mod past;
 mod stat;
 mod view;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::cut::{EVERY_LOG, keep_highest};
+use plait_model::history::Reach;
 use plait_model::lost::LostQuery;
 use plait_model::page::Pages;
 use plait_model::query::{Answer, Ask, Detail, File, Found, Growth, Query, Stat};
@@ -64,6 +66,8 @@ pub struct Reading {
     decided_by: Vec<Position>,
     /// A stat's results so far, while the hinted misses among them are checked against their children.
     probing: Option<(Vec<Option<Stat>>, Vec<usize>)>,
+    /// As of when it chose its view.
+    reach: Option<Arc<Reach>>,
 }
 
 fn listings(found: impl Iterator<Item = Option<Found>>) -> Pages<File> {
@@ -144,11 +148,13 @@ impl Reading {
             meta_bytes: 0,
             decided_by: Vec::new(),
             probing: None,
+            reach: None,
         }
     }
 
     /// Refuses a request past a limit, and turns one for snapshots into the listing of their records.
     pub fn check(&mut self) -> Result<(), Error> {
+        self.check_past()?;
         match &self.read {
             Read::Snapshots { name, after } => {
                 let dir = Snapshot::folder(&self.container, name.as_deref()).map_err(Error::Invalid)?;
@@ -192,7 +198,7 @@ impl Reading {
     }
 
     pub fn wants_whole(&self) -> bool {
-        self.basis.whole
+        self.basis.whole || self.is_of_the_past()
     }
 
     pub fn is_get(&self) -> bool {
@@ -218,7 +224,7 @@ impl Reading {
 
     fn ask(&mut self, asks: Vec<(ShardId, Ask)>) -> Step {
         (self.found, self.awaited, self.meta_bytes) = (vec![None; asks.len()], asks.len(), 0);
-        if asks.is_empty() { self.conclude() } else { Step::Ask(asks) }
+        if asks.is_empty() { self.conclude() } else { self.ask_as_of(asks) }
     }
 
     fn owner(&self, path: &Path, query: Query) -> (ShardId, Ask) {
@@ -278,6 +284,10 @@ impl Reading {
                 }
                 Read::Lost(query) => self.everyone(Query::Lost(query.clone())).collect(),
                 Read::Voided => self.everyone(Query::Voided).collect(),
+                Read::History(query) => self.asks_for_history(query),
+                Read::ConflictCounts => {
+                    self.everyone(Query::ConflictCounts(self.reach.clone().unwrap_or_default())).collect()
+                }
                 &Read::Fate { ref path, born, write } => {
                     vec![self.owner(path, Query::Fate { path: path.clone(), born, write })]
                 }
@@ -309,6 +319,11 @@ impl Reading {
             let fitted = paths.len() - self.awaited;
             return Some(Step::Done(Ok(Value::AskFewer(fitted.clamp(1, paths.len() / 2) as u32))));
         }
+        if answer.found == Found::Expired {
+            return Some(Step::Done(Err(Error::Expired(
+                "this site's history no longer has that state".into(),
+            ))));
+        }
         *self.found.get_mut(number)? = Some(answer.found);
         self.decided_by.extend(answer.decided_by);
         self.awaited -= 1;
@@ -329,6 +344,15 @@ impl Reading {
             Read::List { .. } => Value::List(listings(found)),
             Read::EntryTimes(dirs) => Value::EntryTimes(merge::latest_times(dirs.len(), found.flatten())),
             Read::Voided => Value::Voided(merge::voided(found.flatten())),
+            Read::History(_) => {
+                let page = |found| if let Some(Found::History(page)) = found { Some(page) } else { None };
+                Value::History(Pages(found.filter_map(page).collect()))
+            }
+            Read::ConflictCounts => {
+                let counts =
+                    |found| if let Some(Found::ConflictCounts(it)) = found { it } else { Vec::new() };
+                Value::ConflictCounts(found.flat_map(counts).collect())
+            }
             Read::Fate { .. } | Read::AnyVoid { .. } | Read::SizeAfter { .. } | Read::LastChange { .. } => {
                 match found.flatten().next() {
                     Some(Found::LastChange(key)) => Value::LastChange(key),

@@ -453,6 +453,17 @@ impl Reads {
         }
     }
 
+    /// History is not sought or repaired like the present, so its bytes may be nowhere.
+    fn end_those_of_freed_versions(&mut self, cx: &mut Context) {
+        let hopeless =
+            self.fetcher.hopeless(cx).filter(|id| self.running.get(id).is_some_and(|it| it.is_of_the_past()));
+        for id in hopeless.collect::<Vec<_>>() {
+            self.fetcher.cancel(id);
+            let error = Error::Expired("no site's history has the bytes of that version any more".into());
+            self.take_step(cx, id, Step::Done(Err(error)));
+        }
+    }
+
     /// The replicas of an old layout close once the new ones are ready.
     fn leave_old_layout(&mut self, cx: &mut Context) {
         let shards = self.shards(cx);
@@ -466,6 +477,7 @@ impl Reads {
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.leave_old_layout(cx);
+        self.end_those_of_freed_versions(cx);
         let (now, stale) = (cx.now(), voter.is_stale(cx));
         let patience = if stale { GIVE_UP_IF_STALE } else { GIVE_UP_AFTER };
         // Another node would meet the same busy replicas, and lose the answers that have come.

@@ -110,7 +110,7 @@ impl Shortcut {
     ) -> Taken {
         match request {
             Request::Call { id, basis, call: Call::Read { at: At::Latest, read } }
-                if now < self.until && !basis.fresh && is_small(&read) =>
+                if now < self.until && !basis.fresh && basis.as_of.is_none() && is_small(&read) =>
             {
                 let mut reading = Box::new(Reading::new(
                     (conn, id),

@@ -316,7 +316,10 @@ fn check_room(cx: &Context, full_since: Option<Now>, log: &Log, op: &Op) -> Resu
     // Not even a delete would be stored here, and it would at another node.
     if lacks_room || (cx.disk().is_full() && cx.disk().space().free == 0 && !cx.site_is_full()) {
         let reason = format!("site {} has no room for the write on two machines", cx.site().name);
-        return Err(Refusal { error: Error::NoSpace(reason), elsewhere: !site_is_full() });
+        // While history gives way, the session tries on.
+        let elsewhere =
+            !site_is_full() || cx.disk().thinning.archive.will_make_room(cx.disk().space(), cx.now());
+        return Err(Refusal { error: Error::NoSpace(reason), elsewhere });
     }
     Ok(())
 }

@@ -17,11 +17,13 @@ use crate::state::context::Context;
 impl Reading {
     /// Why it cannot go on, if the floor has passed its view. Any earlier cut will do.
     pub fn expiry(&self, cx: &Context) -> Option<Error> {
-        let Pledge { bar, retained } = &cx.floor().pledge;
-        let is_gone = |view| !retained.keeps(&self.container, view);
+        let pledge @ Pledge { bar, retained, history } = &cx.floor().pledge;
+        let is_gone = |view| !pledge.keeps(&self.container, view);
         match (&self.at, &self.read) {
+            _ if self.is_of_the_past() => self.expiry_of_the_past(cx),
             (At::Pinned(view), Read::Nothing) => (!view.cut.covers(bar)
-                && !retained.is_snapshot(&self.container, view))
+                && !retained.is_snapshot(&self.container, view)
+                && !history.leased.keeps(&self.container, &view.cut))
             .then(|| cx.floor().expired("the view")),
             (At::Pinned(view), _) => is_gone(view).then(|| cx.floor().expired("the view")),
             _ => (self.frame.as_ref().is_some_and(|frame| is_gone(&frame.view)))
@@ -43,6 +45,9 @@ impl Reading {
     pub fn choose_view(&mut self, cx: &Context, voter: &Voter) -> bool {
         if !cx.is_caught_up() || self.needs_a_round(cx, voter) {
             return false;
+        }
+        if self.is_of_the_past() || matches!(self.read, Read::History(_) | Read::ConflictCounts) {
+            self.reach = Some(cx.floor().pledge.history.reach.clone());
         }
         if let Read::Growth { since: Some(since), from: Some(from), .. } = &self.read {
             let bar = &cx.floor().pledge.bar;

@@ -1,0 +1,66 @@
+//! Reads of the past. They lease nothing: the index tells when history no longer has what a view needs.
+
+use plait_model::history::{HistoryQuery, times};
+use plait_model::query::{Ask, Detail, Query};
+use plait_model::{Path, ShardId, Time};
+use plait_protocol::Error;
+use plait_protocol::wire::client::Read;
+
+use super::{Reading, Step};
+use crate::state::context::Context;
+
+impl Reading {
+    pub fn is_of_the_past(&self) -> bool {
+        self.basis.as_of.is_some()
+    }
+
+    /// No write may name the bytes that only history keeps, and the past does not change.
+    pub(super) fn check_past(&self) -> Result<(), Error> {
+        use Read::*;
+        let is_for_the_present = matches!(
+            self.read,
+            Layout(_) | PlainLayout { .. } | MoreLayout { .. } | Changes { .. } | Growth { .. } | Lost(_)
+        ) || matches!(self.read, List { detail, .. } if detail != Detail::Stat);
+        match self.is_of_the_past() && (is_for_the_present || self.early.is_some()) {
+            true => Err(Error::Invalid("a session at an earlier time only reads and lists files".into())),
+            false => Ok(()),
+        }
+    }
+
+    fn too_early(&self, (reach, cleared): (Time, Option<&Path>)) -> Option<Error> {
+        (self.basis.as_of?.time < reach).then(|| {
+            let since = times::format(reach);
+            Error::Expired(match cleared {
+                Some(path) => {
+                    format!("the history of {path:?} in {} was cleared up to {since}", self.container)
+                }
+                None => format!("this site's history of {} goes back only to {since}", self.container),
+            })
+        })
+    }
+
+    pub(super) fn expiry_of_the_past(&self, cx: &Context) -> Option<Error> {
+        self.too_early((cx.floor().pledge.history.reach.of(&self.container), None))
+    }
+
+    pub(super) fn ask_as_of(&self, mut asks: Vec<(ShardId, Ask)>) -> Step {
+        let Some((as_of, reach)) = self.basis.as_of.zip(self.reach.as_ref()) else { return Step::Ask(asks) };
+        for (_, Ask { container, query }) in &mut asks {
+            let needed = query.scope().map(|(path, levels)| reach.of_read(container, path, levels));
+            if let Some(error) = needed.and_then(|needed| self.too_early(needed)) {
+                return Step::Done(Err(error));
+            } else if !matches!(query, Query::Voided | Query::ConflictCounts(_)) && !container.is_reserved() {
+                *query = Query::AsOf(as_of, query.clone().into());
+            }
+        }
+        Step::Ask(asks)
+    }
+
+    pub(super) fn asks_for_history(&self, query: &HistoryQuery) -> Vec<(ShardId, Ask)> {
+        let whole = Query::History(query.clone(), self.reach.clone().unwrap_or_default());
+        match query {
+            HistoryQuery::Changes { path, .. } => vec![self.owner(path, whole)],
+            _ => self.everyone(whole).collect(),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Conflicts: a site has replaced a file, or changed it in place, without having seen another site's change.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use plait_model::change::Verb;
+use plait_model::history::{Action, Reach, Step, seen};
+use plait_model::{Container, LaneId, NodeId, SiteId, Time};
+
+use crate::error::Result;
+use crate::history::Reader;
+use crate::key;
+use crate::record::Arrival;
+use crate::steps::{Met, Walk};
+use crate::table::Cursor;
+
+/// The most paths that wait to be looked at, that one count looks at, and that are counted.
+const MOST: usize = 16 << 10;
+
+/// The last change of each side in the path's latest conflict, newest first. None if it has no conflict.
+pub fn sides(walk: &mut Walk) -> Result<Vec<Step>> {
+    let site_of = |step: &Step| step.position.lane.author().site;
+    // For each kind of lane, the later changes that had seen less of it than all that are newer still.
+    let mut later = BTreeMap::<(SiteId, bool), Vec<(Time, Step)>>::new();
+    let mut sides: Vec<Step> = Vec::new();
+    while let Some(Met { step, lags }) = walk.next()? {
+        if step.action.removes() || matches!(step.action, Action::Attributes | Action::Mkdir) {
+            continue;
+        }
+        let others =
+            later.get(&(site_of(&step), step.position.lane.is_bulk())).map_or(&[][..], Vec::as_slice);
+        if let Some(&(_, other)) = others.get(others.partition_point(|&(seen, _)| seen >= step.key.time)) {
+            sides.extend(sides.is_empty().then_some(other));
+            sides.extend(sides.iter().all(|it| site_of(it) != site_of(&step)).then_some(step));
+        }
+        // A third side counts only if the first two had not seen it.
+        if step.key.time > walk.reach && (sides.is_empty() || sides.contains(&step)) {
+            for (site, is_bulk) in
+                (0..=lags.len() / 4).flat_map(|site| [false, true].map(|it| (SiteId(site as u8), it)))
+            {
+                let lane = LaneId::new(NodeId { site, number: 0 }, 0).with_bulk(is_bulk);
+                if let Some(seen) = seen::latest(&lags, (site_of(&step), step.key.time), lane) {
+                    let known = later.entry((site, is_bulk)).or_default();
+                    known.extend(known.last().is_none_or(|&(least, _)| seen < least).then_some((seen, step)));
+                }
+            }
+        }
+    }
+    Ok(sides)
+}
+
+/// The paths that two sites have written, so that the status can count conflicts without reading all others. Those whose
+/// first write is forgotten when the second comes are found once the floor passes that.
+pub struct Contested {
+    /// Each has most of a name's hash and, in its lowest bits, the site that last wrote there.
+    writers: Mutex<Vec<u32>>,
+    slots: usize,
+    suspects: Mutex<std::collections::BTreeSet<Vec<u8>>>,
+    /// With the time of each one's conflict.
+    found: Mutex<BTreeMap<Vec<u8>, Time>>,
+}
+
+impl Contested {
+    pub fn new(slots: usize) -> Self {
+        let (writers, suspects, found) = Default::default();
+        Self { writers, slots, suspects, found }
+    }
+
+    pub fn arrived<'a>(&self, records: impl Iterator<Item = Arrival<'a>>) {
+        let (mut writers, sites) = (self.writers.lock(), u32::from(SiteId::LIMIT));
+        if writers.is_empty() {
+            *writers = vec![0; self.slots];
+        }
+        for Arrival { name, position, .. } in
+            records.filter(|it| !matches!(it.verb, Some(Verb::Delete | Verb::SetAttrs)))
+        {
+            let hash = xxhash_rust::xxh3::xxh3_64(name);
+            let own = (hash >> 32) as u32 / sites * sites + u32::from(position.lane.author().site.0);
+            let last = std::mem::replace(&mut writers[hash as u32 as usize % self.slots], own);
+            if last != own && last / sites == own / sites {
+                self.suspect(name);
+            }
+        }
+    }
+
+    pub fn suspect(&self, name: &[u8]) {
+        let mut suspects = self.suspects.lock();
+        if suspects.len() < MOST && !suspects.contains(name) {
+            suspects.insert(name.into());
+        }
+    }
+
+    pub fn count(&self, now: Reader, reach: &Reach) -> Result<Vec<(Container, u64)>> {
+        let mut found = self.found.lock();
+        let reach = |name: &[u8]| {
+            key::checked_container(name).map_or(Time::MAX, |it| reach.of_path(&it, key::path_of(name)))
+        };
+        found.retain(|name, time| *time > reach(name));
+        let suspects = std::mem::take(&mut *self.suspects.lock());
+        for name in suspects {
+            let cursor = &mut Cursor::name(now.table, &name)?;
+            let mut walk = Walk::new(cursor, &name, now.sight, reach(&name));
+            let time = sides(&mut walk)?.first().map(|last| last.key.time);
+            if walk.is_behind {
+                self.suspect(&name);
+            }
+            let has_room = found.len() < MOST;
+            found.extend(time.filter(|_| has_room).map(|time| (name, time)));
+        }
+        let mut counts = BTreeMap::new();
+        found
+            .keys()
+            .filter_map(|name| key::checked_container(name))
+            .for_each(|it| *counts.entry(it).or_default() += 1);
+        Ok(counts.into_iter().collect())
+    }
+}

@@ -1,0 +1,127 @@
+//! What history keeps of a path: all that matters at a lower floor, which lacks the records that are stamped after its
+//! reach, and those that a reader's lease lacks.
+
+use std::ops::Range;
+
+use plait_model::history::History;
+use plait_model::{Block, Change, Container, Cut, Offset, Position, Retained, SiteId, Time};
+
+use crate::absent::Absent;
+use crate::ends::supersedes;
+use crate::error::Result;
+use crate::key;
+use crate::record::Record;
+use crate::table::Table;
+use crate::verdict::Judge;
+
+pub struct Past<'a> {
+    history: &'a History,
+    floor: &'a Cut,
+    judge: Judge<'a>,
+    name: Vec<u8>,
+    /// `None` for a reserved one, which has no history.
+    pub container: Option<Container>,
+    reach: Time,
+    leased: Option<&'a Cut>,
+    /// The earliest time after the reach of a record so far that may supersede others.
+    superseded: Option<Time>,
+    /// The last record above that ended or emptied the file is a rename, so another path may have the same bytes.
+    is_renamed: bool,
+    /// What [`Self::until`] and [`Self::takes_room`] say.
+    last: (Option<Time>, bool),
+    counts: bool,
+    /// The site of the last record after the reach that may be in conflict, and whether another site's has followed.
+    writer: (Option<SiteId>, bool),
+}
+
+impl<'a> Past<'a> {
+    /// `retained` has no snapshots.
+    pub fn new(history: &'a History, retained: &'a Retained, absent: Absent<'a>) -> Self {
+        let (name, container, reach, leased, superseded, is_renamed, last, counts) = Default::default();
+        let (floor, judge) = (&*retained.floor, Judge::new(retained, absent));
+        Self {
+            history,
+            floor,
+            judge,
+            name,
+            container,
+            reach,
+            leased,
+            superseded,
+            is_renamed,
+            last,
+            counts,
+            writer: (None, false),
+        }
+    }
+
+    fn begin(&mut self, name: &[u8]) {
+        if key::container_of(name) != key::container_of(&self.name) {
+            self.container = key::checked_container(name);
+            self.leased = self.container.as_ref().and_then(|it| Some(&**self.history.leased.0.get(it)?));
+        }
+        name.clone_into(&mut self.name);
+        let reach = |container| self.history.reach.of_path(container, key::path_of(name));
+        self.reach = self.container.as_ref().map_or(Time::MAX, reach);
+        (self.superseded, self.is_renamed, self.writer) = Default::default();
+    }
+
+    /// Whether the next record in the order of the table matters.
+    pub fn matters(
+        &mut self,
+        table: &dyn Table,
+        name: &[u8],
+        record: &Record,
+        position: Position,
+    ) -> Result<bool> {
+        if self.name != name {
+            self.begin(name);
+        }
+        let own = Some(record.key.time).filter(|&time| time > self.reach);
+        self.last = (self.superseded.or(own), !self.is_renamed);
+        if supersedes(&record.change) && self.floor.contains(position) {
+            self.superseded = own.or(self.superseded);
+        }
+        if supersedes(&record.change) && !record.change.has_offset() {
+            self.is_renamed = record.freight.as_ref().is_some_and(|it| !it.ranges.is_empty());
+        }
+        if !matches!(record.change, Change::Delete | Change::SetAttrs { .. }) {
+            let site = position.lane.author().site;
+            self.writer = (own.map(|_| site), self.writer.0.is_some_and(|later| later != site));
+        }
+        let is_leased = |cut: &Cut| !record.partners.iter().chain([&position]).all(|&it| cut.contains(it));
+        let is_above = own.is_some() || self.leased.is_some_and(is_leased);
+        let position = if is_above { Position { end: Offset::MAX, ..position } } else { position };
+        let matters = self.judge.matters(name, record, position);
+        self.counts = matters && !self.judge.is_void(table, record)?;
+        Ok(matters)
+    }
+
+    /// The last record counts no longer.
+    pub fn skip(&mut self) {
+        self.counts = false;
+    }
+
+    /// Whether the last record shows that two sites have written the path.
+    pub fn take_contested(&mut self) -> bool {
+        std::mem::take(&mut self.writer.1)
+    }
+
+    pub fn counts(&self) -> bool {
+        self.counts
+    }
+
+    pub fn shows(&self, change: &Change, bytes: Range<u64>, block: Block) -> bool {
+        self.counts && self.judge.shows(change, bytes, block)
+    }
+
+    /// The reach at which the last record may first die. `None` if only a lease keeps it.
+    pub fn until(&self) -> Option<Time> {
+        self.last.0
+    }
+
+    /// Whether its end would probably free its bytes.
+    pub fn takes_room(&self) -> bool {
+        self.last.1
+    }
+}

@@ -1,0 +1,83 @@
+//! A path's changes, as its history lists them.
+
+use plait_model::history::{Action, Step};
+use plait_model::lost::vacant;
+use plait_model::{Change, Kind, Moved, OrderKey, Piece, Time, origin, stored};
+
+use crate::error::Result;
+use crate::key;
+use crate::record::Sight;
+use crate::table::Cursor;
+
+pub struct Met {
+    pub step: Step,
+    /// See [`plait_model::history::seen`].
+    pub lags: Vec<u8>,
+}
+
+/// Newest first: all after the reach, and then those that made what was there at that time.
+pub struct Walk<'a, 'b> {
+    cursor: &'a mut Cursor<'b>,
+    name: &'a [u8],
+    sight: Sight<'a>,
+    pub reach: Time,
+    last: Option<OrderKey>,
+    has_ended: bool,
+    /// It has passed a record that the view has yet to reach.
+    pub is_behind: bool,
+}
+
+fn action_of(change: Change) -> Action {
+    let departs = change.departure().is_some();
+    match change.split_file().0 {
+        Change::Put { mut attrs, .. } => match (origin::take(&mut attrs.meta), attrs.kind) {
+            _ if vacant::find(&attrs.meta).is_some() => Action::Arrive,
+            (Some(identity), _) if identity.is_link => Action::Link,
+            (Some(_), _) => Action::Arrive,
+            (None, Kind::Directory) => Action::Mkdir,
+            (None, Kind::Symlink) => Action::Symlink,
+            (None, _) => Action::Put,
+        },
+        Change::Append { .. } => Action::Append,
+        Change::WriteAt { .. } => Action::Write,
+        Change::Truncate { .. } | Change::Rewrite => Action::Truncate,
+        Change::EnsureDir { .. } => Action::Mkdir,
+        Change::MovedAway(_) if departs => Action::Leave,
+        // A directory without a record leaves this at its new path.
+        Change::MovedAway(moved) if moved == Moved::default() => Action::Arrive,
+        Change::MovedAway(_) | Change::Delete => Action::Delete,
+        _ => Action::Attributes,
+    }
+}
+
+impl<'a, 'b> Walk<'a, 'b> {
+    pub fn new(cursor: &'a mut Cursor<'b>, name: &'a [u8], sight: Sight<'a>, reach: Time) -> Self {
+        Self { cursor, name, sight, reach, last: None, has_ended: false, is_behind: false }
+    }
+
+    pub fn next(&mut self) -> Result<Option<Met>> {
+        use Action::*;
+        while let Some((row, value)) =
+            self.cursor.row().filter(|(row, _)| !self.has_ended && key::name_of(row) == self.name)
+        {
+            let parsed = key::is_record(row).then(|| key::parse_record(row)).transpose()?;
+            self.is_behind |= parsed.is_some_and(|(_, at)| self.sight.view.cut.upto(at.lane) < at.end);
+            let (stored, mut met) = (value.get(1..).unwrap_or_default(), None);
+            if let Some((key, position)) =
+                parsed.filter(|&(key, at)| self.sight.has(at) && self.last != Some(key))
+                && let Ok(change) = stored::decode(stored)
+            {
+                let (bytes, action) = (Piece::total_size(change.pieces()), action_of(change));
+                self.last = Some(key);
+                self.has_ended = key.time <= self.reach && !matches!(action, Append | Write | Attributes);
+                let lags = stored::split_lags(stored).0.into();
+                met = Some(Met { step: Step { key, position, action, bytes }, lags });
+            }
+            self.cursor.advance()?;
+            if let Some(met) = met.filter(|it| !(self.has_ended && it.step.action.removes())) {
+                return Ok(Some(met));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,89 @@
+//! What a shard is asked about the past, and what it answers.
+
+use serde::{Deserialize, Serialize};
+
+use crate::page::Item;
+use crate::{OrderKey, Path, Position, SiteId, Time};
+
+/// Leaves the later records out of a view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AsOf {
+    pub time: Time,
+    /// It also leaves out of each file what this site had not seen when it last changed that.
+    pub side: Option<SiteId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HistoryQuery {
+    /// Up to `limit` of the path's changes, from the one with the key `last` downwards.
+    Changes { path: Path, last: OrderKey, limit: u32 },
+    /// A page of the paths below `dir`, each with its latest changes.
+    Below { dir: Path, after: Option<Path> },
+    /// A page of the paths that have a conflict, each with the last change of each side.
+    Conflicts { after: Option<Path> },
+}
+
+/// What a change did to its path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    Put,
+    Append,
+    /// At an offset.
+    Write,
+    Truncate,
+    Attributes,
+    Mkdir,
+    Symlink,
+    Link,
+    /// A rename brought something here.
+    Arrive,
+    /// A rename took it away.
+    Leave,
+    Delete,
+}
+
+impl Action {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Put => "put",
+            Self::Append => "append",
+            Self::Write => "write",
+            Self::Truncate => "truncate",
+            Self::Attributes => "attributes",
+            Self::Mkdir => "mkdir",
+            Self::Symlink => "symlink",
+            Self::Link => "link",
+            Self::Arrive | Self::Leave => "rename",
+            Self::Delete => "delete",
+        }
+    }
+
+    pub fn removes(self) -> bool {
+        matches!(self, Self::Leave | Self::Delete)
+    }
+}
+
+/// One operation on a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub key: OrderKey,
+    pub position: Position,
+    pub action: Action,
+    /// The bytes that it wrote.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Steps {
+    pub path: Path,
+    /// Newest first.
+    pub steps: Vec<Step>,
+    /// The key of the next, if there are more.
+    pub rest: Option<OrderKey>,
+}
+
+impl Item for Steps {
+    fn path(&self) -> &Path {
+        &self.path
+    }
+}

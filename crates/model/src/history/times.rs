@@ -1,0 +1,69 @@
+//! Points in time, as users write them.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use crate::Time;
+
+/// In RFC 3339, exactly.
+pub fn format(time: Time) -> String {
+    humantime::format_rfc3339_nanos(UNIX_EPOCH + Duration::from_nanos(time)).to_string()
+}
+
+/// Takes RFC 3339, `now`, or such as `2h ago`.
+pub fn parse(text: &str, now: Time) -> Result<Time, String> {
+    let ago = |length: &str| Time::try_from(humantime::parse_duration(length).ok()?.as_nanos()).ok();
+    let time = match text.trim() {
+        "now" => Some(now),
+        text if let Some(length) = text.strip_suffix("ago") => ago(length).map(|it| now.saturating_sub(it)),
+        text => parse_rfc3339(&text.to_ascii_uppercase()),
+    };
+    time.ok_or_else(|| {
+        format!(
+            "{text:?} is not a time such as \"2h ago\", 2027-01-08T09:30:00Z or 2027-01-08T10:30:00+01:00"
+        )
+    })
+}
+
+fn parse_rfc3339(text: &str) -> Option<Time> {
+    let utc = |local: &str| {
+        let time = humantime::parse_rfc3339(&format!("{}Z", local.replacen(' ', "T", 1))).ok()?;
+        Time::try_from(time.duration_since(UNIX_EPOCH).ok()?.as_nanos()).ok()
+    };
+    if let Some(local) = text.strip_suffix('Z') {
+        return utc(local);
+    }
+    let (local, zone) = text.split_at_checked(text.len().checked_sub("+00:00".len())?)?;
+    let offset = utc(&format!("1970-01-01T{}:00", zone.get(1..)?))?;
+    match zone.as_bytes()[0] {
+        b'+' => Some(utc(local)?.saturating_sub(offset)),
+        b'-' => utc(local)?.checked_add(offset),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::SECOND;
+
+    #[test]
+    fn a_time_needs_its_zone() {
+        let (hour, now) = (3600 * SECOND, 9 * 3600 * SECOND);
+        let seven =
+            ["2h ago", "1970-01-01T07:00:00Z", "1970-01-01 08:30:00+01:30", "1970-01-01t05:00:00.000-02:00"];
+        assert_eq!(seven.map(|text| parse(text, now).unwrap()), [7 * hour; 4]);
+        assert_eq!(parse(&format(now + 1), 0), Ok(now + 1));
+        for text in [
+            "",
+            "2h",
+            "ago",
+            "1970-01-01",
+            "1970-01-01T07:00:00",
+            "1970-01-01T07:00:00+25:00",
+            "9999-01-01T00:00:00Z",
+            "ééééé",
+        ] {
+            assert!(parse(text, now).is_err(), "{text}");
+        }
+    }
+}
