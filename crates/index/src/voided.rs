@@ -48,6 +48,11 @@ pub fn name(value: &[u8]) -> Result<&[u8]> {
     Ok(&value[1..=end])
 }
 
+/// Whether the note tells of a [displaced] file, and not of a void write.
+pub fn is_displacement(value: &[u8]) -> Result<bool> {
+    Ok(&value[1 + name(value)?.len()..] == displaced::NOTE)
+}
+
 pub fn reason(value: &[u8]) -> Result<Option<Reason>> {
     let rest =
         Some(&value[1 + name(value)?.len()..]).filter(|&rest| !rest.is_empty() && rest != displaced::NOTE);

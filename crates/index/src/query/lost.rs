@@ -16,6 +16,7 @@ use plait_model::ranges::LaneRanges;
 use plait_model::{Path, limits};
 
 use self::copy::Writes;
+pub use self::displaced::is_listed as has_displaced;
 pub use self::unsaved::{latest as latest_unsaved, usage as unsaved_usage};
 use super::page::Pager;
 use crate::dismissals::Dismissed;

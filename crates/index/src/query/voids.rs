@@ -47,7 +47,9 @@ impl<'a> Notes<'a> {
 
     /// Whether the write in this row is void.
     fn counts(&mut self, row: &[u8], value: &[u8]) -> Result<bool> {
-        if key::partner(row).is_some_and(|cause| !self.now.sight.has(cause)) {
+        if key::partner(row).is_some_and(|cause| !self.now.sight.has(cause))
+            || voided::is_displacement(value)?
+        {
             return Ok(false);
         }
         let Some(Reason { born, is_rewrite, truncation }) = voided::reason(value)? else { return Ok(true) };
@@ -182,11 +184,13 @@ pub fn list(now: Reader) -> Result<Vec<Voided>> {
         let (key, name) = (key::parse_record(row)?.0, voided::name(value)?);
         if key.time < now.sight.view.cut.time.saturating_sub(LISTED.2) {
             break;
-        } else if !notes.counts(row, value)?
-            || notes.is_dismissed(key, value)?
-            || notes.is_restored(value)?
-            || notes.is_outdated(key, value)?
-        {
+        }
+        let is_displaced = voided::is_displacement(value)? && super::lost::has_displaced(now, name, key)?;
+        let is_void = notes.counts(row, value)?
+            && !(notes.is_dismissed(key, value)?
+                || notes.is_restored(value)?
+                || notes.is_outdated(key, value)?);
+        if !is_displaced && !is_void {
             cursor.advance()?;
             continue;
         }

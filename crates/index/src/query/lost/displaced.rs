@@ -1,6 +1,7 @@
 //! A path's files that a directory's rename or copy has replaced unseen. They are judged as if the view were the floor.
 
-use plait_model::Retained;
+use plait_model::lost::Group;
+use plait_model::{OrderKey, Retained};
 
 use super::Groups;
 use super::copy::Write;
@@ -38,4 +39,9 @@ pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
         cursor.advance()?;
     }
     Ok(groups)
+}
+
+/// Whether the put with this key has replaced such a file.
+pub fn is_listed(now: Reader, name: &[u8], put: OrderKey) -> Result<bool> {
+    Ok(groups(now, name)?.contains_key(&Group::Displaced(put)))
 }
