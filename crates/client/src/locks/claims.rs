@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::future::{BoxFuture, join_all};
 use plait_model::{Attrs, CutName, Path, path};
 use plait_protocol::wire::client::{At, Call, Read, Response, Value};
 use plait_protocol::wire::locks::{Grant, LockKey, LockKind, Ruling, Span};
@@ -134,9 +134,15 @@ impl Claim {
         self.is_news
     }
 
-    /// Succeeds only if nobody else has had the right in the meantime.
+    /// Succeeds only if nobody else has had the right in the meantime. The claim of one name also does if its change stands.
     pub async fn release(self) -> Result<()> {
-        try_join_all(self.parts.into_iter().map(Part::release).collect::<Vec<_>>()).await.map(drop)
+        let creates =
+            self.parts.iter().any(|it| matches!(it, Part::Name(name) if name.span == Span::whole(true)));
+        let released = join_all(self.parts.into_iter().map(Part::release).collect::<Vec<_>>()).await;
+        match (released.into_iter().collect(), &self.pass) {
+            (Err(Error::LockLost), Some(Pass(session, path))) => session.confirm_change(path, creates).await,
+            (released, _) => released,
+        }
     }
 
     fn for_writes_to(mut self, session: &Session, name: &Path) -> Self {
@@ -151,6 +157,23 @@ impl Claim {
 }
 
 impl Session {
+    /// For a write that was acknowledged before its claim turned out to be lost. Of two creators, one finds the other's file.
+    async fn confirm_change(&self, path: &Path, creates: bool) -> Result<()> {
+        self.announce(path).await?;
+        if !creates {
+            return Ok(());
+        }
+        let _alone = self
+            .acquire(Wants([((path.clone(), LockKind::Name), Span::RESERVATION)].into()), self.0.timeout)
+            .await?;
+        let read = Read::Stat(vec![path.clone()]);
+        let Value::Stats(found) = self.call(Call::Read { at: At::Latest, read }).await?.value else {
+            return Err(unexpected());
+        };
+        let began = found.into_iter().flatten().find_map(|stat| stat.lineage.born.or(stat.last));
+        if began.is_some_and(|key| key.session == self.id()) { Ok(()) } else { Err(Error::LockLost) }
+    }
+
     /// Later views have what the earlier holders of these locks wrote.
     pub(crate) async fn acquire(&self, wants: Wants, timeout: Duration) -> Result<Claim> {
         Ok(self.acquire_beside(wants, timeout, || async { Ok(()) }).await?.0)

@@ -118,6 +118,9 @@ impl<W> Session<W> {
             .as_ref()
             .ok()
             .and_then(|it| Some(Shown { proof: it.proof?, deps: it.beyond_its_container() }));
+        if self.reclaim_answered(now, id, &result) {
+            return shown.into_iter().for_each(|shown| self.past.keep_shown(self.next_id, shown));
+        }
         self.lock_answered(now, &calling.call, &mut result);
         match (calling.waiter, result) {
             (Some(waiter), result) => {

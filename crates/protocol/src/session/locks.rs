@@ -23,6 +23,8 @@ struct Holding {
     version: Version,
     granted: Option<Version>,
     held: Vec<Span>,
+    /// The last operation before its first grant.
+    since: Seq,
     /// Whether the call with the present version asks for more.
     wants: bool,
     is_lost: bool,
@@ -117,7 +119,30 @@ impl<W> Locks<W> {
                 );
             }
         }
-        Self::grants(self.on_files().chain(claims))
+        if is_rename {
+            return Self::grants(self.on_files().chain(claims));
+        }
+        // The node refuses a lost claim, which the session then tries to regain.
+        let held = claims.into_iter().filter(|(_, claim)| !claim.held.is_empty());
+        let claims = held.filter_map(|(&key, claim)| Some(Grant { key, version: claim.granted? }));
+        Ok(Self::grants(self.on_files())?.into_iter().chain(claims).collect())
+    }
+
+    /// The grants of the claim under which the operation `seq` changes `path`, if any.
+    pub fn claim_of(&self, path: &Path, seq: Seq) -> Vec<Grant> {
+        let grant = |key| {
+            let holding = self.holdings.get(&key).filter(|holding| holding.since < seq)?;
+            Some(Grant { key, version: holding.granted? })
+        };
+        let Some(name) = grant(LockKey::new(LockKind::Name, path)) else { return Vec::new() };
+        let above = path::ancestors(path.as_bytes()).filter_map(|dir| Path::dir(dir).ok());
+        let trees = [path.clone()].into_iter().chain(above).map(|dir| LockKey::new(LockKind::Tree, &dir));
+        [name].into_iter().chain(trees.filter_map(grant)).collect()
+    }
+
+    /// A time that is later than all that the session's claim of `path` can have found there.
+    pub fn claimed_at(&self, path: &Path) -> Time {
+        self.holdings.get(&LockKey::new(LockKind::Name, path)).map_or(0, |claim| claim.unasked_until)
     }
 
     fn telling(&self, key: LockKey) -> Telling {
@@ -225,6 +250,17 @@ impl<W> Session<W> {
         };
         self.events.push_back(Event::Done(waiter, result));
         None
+    }
+
+    /// The call that asks anew for a lock that it has, and the grant that this would be. The hold counts as lost.
+    pub(super) fn want_again(&mut self, key: LockKey) -> Option<(Call, Grant)> {
+        self.locks.holdings.get(&key)?;
+        let want = self.locks.telling(key).held.into_iter().max_by_key(|span| (span.last, span.exclusive))?;
+        self.locks.revise(key).is_lost = true;
+        let (granted, held, want, is_early) = (None, Vec::new(), Some(want), self.is_early());
+        let telling = Telling { granted, held, want, is_early, ..self.locks.telling(key) };
+        let grant = Grant { key, version: telling.version };
+        Some((Call::Lock(LockCall::Tell(key, telling)), grant))
     }
 
     /// Gives up all of a lock but `keep`, which it holds, once the writes so far are settled.
@@ -392,6 +428,9 @@ impl<W> Session<W> {
         match (telling.and_then(|telling| telling.want), current, &*ruling) {
             (Some(want), Some(holding), Ruling::Yes { .. }) => {
                 holding.held.extend((!holding.held.contains(&want)).then_some(want));
+                if holding.granted.is_none() {
+                    holding.since = self.next_id;
+                }
                 (holding.granted, holding.due) = (Some(holding.version), now + RENEW_EVERY);
                 self.locks.revise(key);
                 if key.kind.is_on_file() {

@@ -12,6 +12,7 @@ mod losses;
 mod outbox;
 mod past;
 mod patience;
+mod reclaim;
 mod refusal;
 mod series;
 mod time;
@@ -34,6 +35,7 @@ use self::locks::Locks;
 use self::outbox::Outbox;
 pub use self::past::{Horizon, Past};
 use self::patience::{Patience, Verdict};
+use self::reclaim::Reclaim;
 pub use self::series::Series;
 pub use self::writes::Draft;
 use self::writes::Waiting;
@@ -101,6 +103,9 @@ pub struct Session<W> {
     is_reader: bool,
     /// The last operation whose caller's time ran out.
     timed_out: Seq,
+    reclaim: Option<Reclaim>,
+    /// The last operation whose claim could not be regained.
+    forfeited: Seq,
     ended: Option<Error>,
     requests: VecDeque<Request>,
     events: VecDeque<Event<W>>,
@@ -140,6 +145,8 @@ impl<W> Session<W> {
             outlasts_refusals: false,
             is_reader: false,
             timed_out: 0,
+            reclaim: None,
+            forfeited: 0,
             ended: None,
             requests: VecDeque::new(),
             events: VecDeque::new(),
@@ -207,6 +214,10 @@ impl<W> Session<W> {
         (self.link, self.reached, self.greeted) = (Link::Greeting, true, now);
         self.patience.connected(now);
         self.outbox.restart();
+        // The site may have restarted, and forgotten the claims under which these did not have to ask.
+        for op in self.outbox.ops_mut().filter(|op| op.locks.is_empty() && op.source.is_none()) {
+            op.locks = op.edits.first().map_or(Vec::new(), |edit| self.locks.claim_of(&edit.path, op.seq));
+        }
         self.requests = [Request::Hello(self.hello.clone())].into();
         self.requests.extend(self.past.allowance.map(Request::Allowance));
         let shown = self.past.shown.chunks(MOST_SHOWN);
@@ -239,7 +250,9 @@ impl<W> Session<W> {
     }
 
     pub fn next_request(&mut self) -> Option<Request> {
-        let write = || (self.link == Link::Up).then(|| self.outbox.next(&self.past))?.map(Request::Write);
+        let waits = self.reclaim.as_ref().zip(self.outbox.unsent()).is_some_and(|(it, op)| op.seq >= it.seq);
+        let write =
+            || (self.link == Link::Up && !waits).then(|| self.outbox.next(&self.past))?.map(Request::Write);
         self.requests.pop_front().or_else(write)
     }
 
@@ -317,6 +330,7 @@ impl<W> Session<W> {
     pub fn tick(&mut self, now: Now) {
         self.expire(now);
         self.tend_locks(now);
+        self.tend_reclaim(now);
         self.tend_bookmarks(now);
         self.tend_leases(now);
         if self.link == Link::Down || !self.is_busy() {

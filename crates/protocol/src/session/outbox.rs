@@ -6,7 +6,7 @@ use plait_model::{Deps, Path, Time};
 
 use super::{Past, Series};
 use crate::wire::client::{Op, Seq};
-use crate::wire::locks::LockKind;
+use crate::wire::locks::{Grant, LockKind};
 use crate::{Error, Now};
 
 /// A session stops taking writes while this much is unacknowledged.
@@ -76,6 +76,24 @@ impl Outbox {
 
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
         self.queue.iter().flat_map(|queued| &queued.op.edits).map(|edit| &edit.path)
+    }
+
+    pub fn ops_mut(&mut self) -> impl Iterator<Item = &mut Op> {
+        self.queue.iter_mut().map(|queued| &mut queued.op)
+    }
+
+    /// The operation that goes out next.
+    pub fn unsent(&self) -> Option<&Op> {
+        self.queue.get(self.sent).map(|queued| &queued.op)
+    }
+
+    pub fn may_be_stored(&self, seq: Seq) -> bool {
+        self.queue.iter().any(|queued| queued.op.seq == seq && queued.attempts > 0)
+    }
+
+    /// For the operations under one claim.
+    pub fn replace_grants(&mut self, old: &[Grant], new: &[Grant]) {
+        self.ops_mut().filter(|op| op.locks == old).for_each(|op| op.locks = new.to_vec());
     }
 
     pub fn push(&mut self, now: Now, op: Op, series: Option<Series>) {

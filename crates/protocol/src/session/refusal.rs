@@ -3,6 +3,7 @@
 use plait_model::Time;
 
 use super::Session;
+use super::reclaim::is_reclaimable;
 use crate::Error;
 use crate::wire::client::{Request, Seq};
 
@@ -25,9 +26,12 @@ impl<W> Session<W> {
 
     pub(super) fn refused(&mut self, seq: Seq, mut error: Error, elsewhere: bool) {
         self.outbox.rewind(seq);
-        // An owner that outlasts refusals also outlasts a site that waits.
-        if elsewhere || (self.outlasts_refusals && matches!(error, Error::Unavailable(_))) {
+        // An owner that outlasts refusals also outlasts a site that waits, and so does a claimed write.
+        let waits = self.outlasts_refusals || self.outbox.unsent().is_some_and(is_reclaimable);
+        if elsewhere || (waits && matches!(error, Error::Unavailable(_))) {
             return self.leave(&error.to_string());
+        } else if error == Error::LockLost && self.begin_reclaim() {
+            return;
         }
         if self.outbox.is_in_doubt() && !(self.is_reader && matches!(error, Error::Denied(_))) {
             // Its caller claims the names again, and looks whether it took effect. Until that call has returned, no other

@@ -1,0 +1,122 @@
+//! Finishes a creation or a removal whose claim was lost, as in a restart of the site.
+//!
+//! The session asks for the locks again and looks at the name. If nobody else has changed that, the write goes out once
+//! more with its old order key, so it counts once however many nodes have stored it. The new grants serve only the queued
+//! writes. To all other callers the locks stay lost.
+
+use plait_model::query::Stat;
+use plait_model::{Change, Path, Time, path};
+
+use super::Session;
+use crate::wire::client::{At, Call, CallId, Op, Read, Request, Response, Seq, Value};
+use crate::wire::locks::{Grant, LockKind, Ruling};
+use crate::{Error, Now, ms};
+
+/// It keeps what it has been granted while it waits for the rest, so it must not wait long.
+const ATTEMPTS: u32 = 100;
+
+pub(super) struct Reclaim {
+    /// This write and all later ones wait.
+    pub seq: Seq,
+    path: Path,
+    /// For a removal: what it had found began before this.
+    removes: Option<Time>,
+    lost: Vec<Grant>,
+    regained: Vec<Grant>,
+    /// Another session has had the name meanwhile.
+    is_contested: bool,
+    call: Option<(CallId, Option<Grant>)>,
+    attempts: u32,
+    due: Now,
+}
+
+/// Renames find out for themselves what became of them.
+pub(super) fn is_reclaimable(op: &Op) -> bool {
+    op.locks.iter().any(|grant| grant.key.kind == LockKind::Name)
+        && op.locks.iter().all(|grant| !grant.key.kind.is_on_file())
+        && !op.edits.is_empty()
+        && op.source.is_none()
+}
+
+impl<W> Session<W> {
+    /// Follows the refusal of a write for a lost lock. False if the refusal stands.
+    pub(super) fn begin_reclaim(&mut self) -> bool {
+        let Some(op) = self.outbox.unsent().filter(|op| is_reclaimable(op) && op.seq > self.forfeited) else {
+            return false;
+        };
+        let path = op.edits[0].path.clone();
+        let removes = matches!(op.edits[0].change, Change::Delete).then(|| self.locks.claimed_at(&path));
+        self.reclaim = Some(Reclaim {
+            seq: op.seq,
+            path,
+            removes,
+            lost: op.locks.clone(),
+            regained: Vec::new(),
+            is_contested: false,
+            call: None,
+            attempts: 0,
+            due: Now::ZERO,
+        });
+        self.requests.push_back(Request::Resume);
+        true
+    }
+
+    pub(super) fn tend_reclaim(&mut self, now: Now) {
+        self.reclaim.take_if(|it| self.outbox.first().is_none_or(|first| first > it.seq));
+        let Some(mut reclaim) = self.reclaim.take_if(|it| it.call.is_none() && it.due <= now) else { return };
+        let (call, grant) = match reclaim.lost.get(reclaim.regained.len()) {
+            Some(lost) => match self.want_again(lost.key) {
+                Some((call, grant)) => (call, Some(grant)),
+                None => return self.forfeited = reclaim.seq,
+            },
+            None => {
+                let parent = path::ancestors(reclaim.path.as_bytes()).find_map(|dir| Path::file(dir).ok());
+                let paths = [reclaim.path.clone()].into_iter().chain(parent).collect();
+                (Call::Read { at: At::Latest, read: Read::Stat(paths) }, None)
+            }
+        };
+        self.start_call(now, call, Now::MAX, None);
+        reclaim.call = Some((self.next_id, grant));
+        self.reclaim = Some(reclaim);
+    }
+
+    /// Whether the call was the reclaim's.
+    pub(super) fn reclaim_answered(
+        &mut self,
+        now: Now,
+        id: CallId,
+        result: &Result<Response, Error>,
+    ) -> bool {
+        let Some(mut reclaim) = self.reclaim.take_if(|it| it.call.is_some_and(|(call, _)| call == id)) else {
+            return false;
+        };
+        match (result, reclaim.call.take().and_then(|(_, grant)| grant)) {
+            (Ok(Response { value: Value::Lock(Ruling::Yes { .. }), decided_by, .. }), Some(grant)) => {
+                reclaim.is_contested |= grant.key.kind == LockKind::Name && !decided_by.is_empty();
+                reclaim.regained.push(grant);
+                self.reclaim = Some(reclaim);
+            }
+            (Ok(_), Some(_)) if reclaim.attempts < ATTEMPTS => {
+                self.reclaim = Some(Reclaim { attempts: reclaim.attempts + 1, due: now + ms(20), ..reclaim });
+            }
+            (Ok(Response { value: Value::Stats(found), .. }), None) if self.still_holds(&reclaim, found) => {
+                self.outbox.replace_grants(&reclaim.lost, &reclaim.regained)
+            }
+            _ => self.forfeited = reclaim.seq,
+        }
+        self.tend_reclaim(now);
+        true
+    }
+
+    /// Whether the name and its directory are as the write had found them, or as it leaves them.
+    fn still_holds(&self, reclaim: &Reclaim, found: &[Option<Stat>]) -> bool {
+        let began = |stat: &Stat| stat.lineage.born.or(stat.last);
+        match (found, reclaim.removes) {
+            ([Some(stat), ..], None) => began(stat).is_some_and(|key| key.session == self.id),
+            ([None, parent @ ..], None) => parent.iter().all(Option::is_some),
+            ([Some(stat), ..], Some(claimed)) => began(stat).is_none_or(|key| key.time <= claimed),
+            ([None, ..], Some(_)) => self.outbox.may_be_stored(reclaim.seq) && !reclaim.is_contested,
+            ([], _) => false,
+        }
+    }
+}
