@@ -72,5 +72,7 @@ done.set()
 for each in jobs:
     each.join(60)
 check("calls that failed", not errors and not any(each.is_alive() for each in jobs), "\n".join(errors))
-check("rounds of the slowest job", min(rounds) >= 3, f"{min(rounds)}, and the longest took {longest[0]:.1f} s")
+check(
+    "rounds of the slowest job", min(rounds) >= 3, f"{min(rounds)}, and the longest took {longest[0]:.1f} s"
+)
 verdict("restarts to cost pauses, and no error")

@@ -313,6 +313,7 @@ impl Locks {
         let wanting = match self.calls.remove(&caller) {
             Some(Stage::Looking(_))
                 if matches!(decision, Decision::No(_))
+                    && voter::are_two_silent(cx, |node| !cx.directory().is_up(node))
                     && let Some(error) = voter.impasse(cx) =>
             {
                 return cx.finish(caller, Err(error));

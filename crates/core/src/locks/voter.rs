@@ -57,8 +57,12 @@ pub struct LockVoter {
 
 /// Whether both copies of a write from before this process may be on silent nodes. An operator may vouch that none is.
 fn may_hide_a_close(cx: &Context, is_silent: impl Fn(NodeId) -> bool) -> bool {
-    let testimony = |node| if is_silent(node) { Testimony::Silent } else { Testimony::Witness };
-    cx.doubt().is_some() && !cx.site().hiding(testimony).is_empty()
+    cx.doubt().is_some() && are_two_silent(cx, is_silent)
+}
+
+/// Whether the silent nodes are on more than one machine.
+pub fn are_two_silent(cx: &Context, is_silent: impl Fn(NodeId) -> bool) -> bool {
+    !cx.site().hiding(|node| if is_silent(node) { Testimony::Silent } else { Testimony::Witness }).is_empty()
 }
 
 impl LockVoter {
@@ -222,6 +226,13 @@ impl LockVoter {
             // The next node may stop before any holder asks.
             self.recover(cx);
         }
+        if self.table.misses_closes
+            && self.is_voting()
+            && self.roundup.is_none()
+            && !may_hide_a_close(cx, |node| !cx.directory().is_up(node))
+        {
+            self.table.needed_roundup = self.table.next_roundup;
+        }
         if self.is_voting() && self.sweeping.due(cx.now(), ms(1000)) {
             let next = std::mem::replace(&mut self.next_floor, cx.cuts().published.clone());
             self.floor = next.or(self.floor.take());
@@ -234,9 +245,6 @@ impl LockVoter {
             self.table.settle(|passage| cx.topology().member(passage.home).is_none());
             for (home, process) in self.table.awaited() {
                 cx.send(home, Message::Locks(LockMessage::Settle { process }));
-            }
-            if self.table.misses_closes && !may_hide_a_close(cx, |node| !cx.directory().is_up(node)) {
-                self.table.needed_roundup = self.table.next_roundup;
             }
             self.prove(cx);
             self.end_transition(cx, panels);
