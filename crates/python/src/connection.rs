@@ -159,6 +159,27 @@ impl Connection {
         block(py, all(queued))
     }
 
+    fn save_many(
+        &self,
+        py: Python<'_>,
+        entries: Vec<(Bound<'_, PyBytes>, AttrFields, Bound<'_, PyBytes>)>,
+    ) -> PyResult<bool> {
+        let own = |bytes: Bound<'_, PyBytes>| Bytes::copy_from_slice(bytes.as_bytes());
+        let entries =
+            entries.into_iter().map(|(name, attrs, data)| (own(name), attrs.into(), own(data))).collect();
+        block(py, plait_transfer::save_all(self.0.get(py)?, entries))
+    }
+
+    fn copy_many(
+        &self,
+        py: Python<'_>,
+        sources: Vec<Bound<'_, PyBytes>>,
+        targets: Vec<Bound<'_, PyBytes>>,
+    ) -> PyResult<bool> {
+        let [sources, targets] = [&sources, &targets].map(|names| crate::reader::slices(names));
+        block(py, plait_transfer::copy_all(self.0.get(py)?, &sources, &targets))
+    }
+
     fn delete_many(&self, py: Python<'_>, paths: Vec<Bound<'_, PyBytes>>) -> PyResult<()> {
         let (session, paths) = (self.0.get(py)?.in_order(), crate::reader::slices(&paths));
         block(py, async {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use plait_client::{Content, Error, Last, View};
+use plait_client::{Bytes, Content, Error, Last, Stat, View};
 use plait_transfer::Progress;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
@@ -13,6 +13,8 @@ use crate::errors::Raise;
 use crate::items::{Items, Source};
 use crate::records::{self, Record};
 use crate::version::{self, Version};
+
+type SmallFile<'py> = (Record<'py>, Option<Bound<'py, PyBytes>>);
 
 pub fn slices<'a>(paths: &'a [Bound<'_, PyBytes>]) -> Vec<&'a [u8]> {
     paths.iter().map(|path| path.as_bytes()).collect()
@@ -76,6 +78,44 @@ impl Reader {
         let contents = block(py, self.0.get(py)?.fetch_many(slices(&paths), offset, length))?;
         let data = |content| Ok(if_any::<Content>(content)?.map(|file| PyBytes::new(py, &file.data)));
         contents.into_iter().map(data).collect::<Result<_, Error>>().map_err(|error| error.raise(py))
+    }
+
+    /// Each is a path, an offset and a length.
+    fn get_ranges<'py>(
+        &self,
+        py: Python<'py>,
+        ranges: Vec<(Bound<'py, PyBytes>, u64, Option<u64>)>,
+    ) -> PyResult<Vec<Option<Bound<'py, PyBytes>>>> {
+        let ranges: Vec<_> =
+            ranges.iter().map(|(path, offset, len)| (path.as_bytes(), *offset, *len)).collect();
+        let contents = block(py, plait_transfer::read_ranges(self.0.get(py)?, &ranges))?;
+        let data = |content| Ok(if_any::<Bytes>(content)?.map(|data| PyBytes::new(py, &data)));
+        contents.into_iter().map(data).collect::<Result<_, Error>>().map_err(|error| error.raise(py))
+    }
+
+    /// What each path leads to at this fixed view, with the bytes of a file that is `small`.
+    fn small_files<'py>(
+        &self,
+        py: Python<'py>,
+        paths: Vec<Bound<'py, PyBytes>>,
+        small: u64,
+    ) -> PyResult<Vec<Option<SmallFile<'py>>>> {
+        let (view, paths) = (self.0.get(py)?, slices(&paths));
+        let is_small = |stat: &Stat| !stat.is_dir() && stat.size <= small;
+        let (stats, contents) = block(py, async {
+            let found = view.find_many(paths, Last::Follow).await?;
+            let stats = found.into_iter().map(if_any).collect::<Result<Vec<_>, _>>()?;
+            let files: Vec<_> =
+                stats.iter().flatten().filter(|it| is_small(it)).map(|it| it.path.clone()).collect();
+            let contents = if files.is_empty() { Vec::new() } else { view.get_many(files).await? };
+            Ok::<_, Error>((stats, contents))
+        })?;
+        let mut contents = contents.into_iter();
+        let mut describe = |stat: Stat| {
+            let data = is_small(&stat).then(|| contents.next().flatten()).flatten();
+            Ok((records::stat(py, stat)?, data.map(|data| PyBytes::new(py, &data))))
+        };
+        stats.into_iter().map(|stat| stat.map(&mut describe).transpose()).collect()
     }
 
     fn was_written(&self, py: Python<'_>) -> PyResult<bool> {

@@ -1,15 +1,31 @@
 """From names to sessions and paths."""
 
+import contextlib
+import itertools
 import os
 from collections import defaultdict
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Iterable, Iterator
+from contextvars import ContextVar
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
 
 from fsspec import AbstractFileSystem
 from fsspec.utils import stringify_path
 
 from .._session import Session
+from ..errors import Error, UnavailableError
 from ._sessions import DefaultConfig, Sessions, SharedSession
+
+BATCH = 256
+"""So many small files of a copy are in memory at once."""
+
+
+class Pair(NamedTuple):
+    name: str
+    container: str
+    path: str
+    other: Any
+    """The other end of the copy."""
 
 
 class DirectoryName(str):
@@ -27,6 +43,18 @@ class Separator(str):
             case ["", container] if "/" not in container:
                 return container
         return super().join(parts)
+
+
+@dataclass
+class _Call:
+    """A call that consists of many."""
+
+    fs: "Base"
+    refreshed: dict[str, SharedSession] = field(default_factory=dict)
+    unsettled: SharedSession | None = None
+
+
+_call: ContextVar[_Call | None] = ContextVar("call", default=None)
 
 
 class Base(AbstractFileSystem):
@@ -65,10 +93,35 @@ class Base(AbstractFileSystem):
 
     def _fresh(self, container: str) -> SharedSession:
         """The session, whose views now have all that any process at the site has published."""
-        session = self._sessions.on(container)
-        if not session._link.cut:
-            session._link.connection().refresh()
-        return session
+        refreshed = call.refreshed if (call := self._outer_call()) else {}
+        if container not in refreshed:
+            session = self._sessions.on(container)
+            if not session._link.cut:
+                session._link.connection().refresh()
+            refreshed[container] = session
+        return refreshed[container]
+
+    def _outer_call(self) -> _Call | None:
+        return call if (call := _call.get()) and call.fs is self else None
+
+    @contextlib.contextmanager
+    def _as_one_call(self) -> Iterator[None]:
+        """Within it each container is refreshed once, and a run of writes to one is published at its end."""
+        if self._outer_call():
+            yield
+            return
+        token = _call.set(call := _Call(self))
+        try:
+            yield
+        except Exception as error:
+            if call.unsettled and not isinstance(error, UnavailableError):
+                with contextlib.suppress(Error):
+                    self._settle_now(call.unsettled)
+            raise
+        finally:
+            _call.reset(token)
+        if call.unsettled:
+            self._settle_now(call.unsettled)
 
     def _split(self, name: str) -> tuple[str, str]:
         name = self._strip_protocol(name)
@@ -83,6 +136,21 @@ class Base(AbstractFileSystem):
         """For each container's session, the path that each name has there."""
         return {self._fresh(container): group for container, group in self._by_container(names).items()}
 
+    def _in_batches(self, remote: list[str], other: list[str]) -> Iterator[tuple[SharedSession, list[Pair]]]:
+        """Runs of names in one container, each with its path there and its partner.
+
+        What was written to one container is published before the next has its turn, so all shows in order.
+        """
+        pairs = (
+            Pair(name, *self._split(name), partner) for name, partner in zip(remote, other, strict=False)
+        )
+        for container, run in itertools.groupby(pairs, lambda pair: pair.container):
+            if (call := self._outer_call()) and (earlier := call.unsettled):
+                call.unsettled = None
+                self._settle_now(earlier)
+            while batch := list(itertools.islice(run, BATCH)):
+                yield self._fresh(container), batch
+
     def _by_container(self, names: Iterable[str]) -> dict[str, dict[str, str]]:
         groups: dict[str, dict[str, str]] = defaultdict(dict)
         for name in names:
@@ -91,6 +159,13 @@ class Base(AbstractFileSystem):
         return groups
 
     def _settle(self, session: SharedSession) -> None:
+        if not (call := self._outer_call()):
+            return self._settle_now(session)
+        earlier, call.unsettled = call.unsettled, session
+        if earlier and earlier is not session:
+            self._settle_now(earlier)
+
+    def _settle_now(self, session: SharedSession) -> None:
         if self._flush:
             Session.flush(session, self._timeout)  # Only its own writes.
         session.publish()

@@ -66,6 +66,11 @@ class Listings(Base):
     def isdir(self, path: str) -> bool:
         return self._kind(path) == "directory"
 
+    def _are_dirs(self, names: list[str]) -> Iterator[bool]:
+        for session, batch in self._in_batches(names, names):
+            for pair, stat in zip(batch, session.stat_many(it.path for it in batch), strict=True):
+                yield stat is not None and (stat.is_dir or (stat.is_symlink and self.isdir(pair.name)))
+
     def islink(self, path: str) -> bool:
         return self._kind(path, follow=False) == "symlink"
 

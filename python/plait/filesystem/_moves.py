@@ -1,16 +1,21 @@
 """Copies, moves and deletes. They act at once, also in a transaction."""
 
+import contextlib
 import errno
 from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
-from .._records import Stat
+from .. import _args
+from .._records import Place, Stat
 from .._session import Session
-from ..errors import InvalidError, _from_errno
-from ._listings import check_depth
+from ..errors import InvalidError, LinkError, _from_errno
+from ._base import Pair
+from ._listings import MISSING, check_depth
 from ._patterns import ends_in_slash, is_one, named, pair_up
 from ._sessions import SharedSession, above_all
 from ._writes import Writes
+
+Places: TypeAlias = dict[tuple[SharedSession, str], Place]
 
 
 class Move(NamedTuple):
@@ -33,12 +38,28 @@ class Moves(Writes):
         **options: Any,
     ) -> None:
         skips_missing = recursive if on_error is None else on_error != "raise"
-        for source, target in zip(*pair_up(self, path1, self, path2, recursive, maxdepth), strict=True):
-            try:
-                self.cp_file(source, target, **options)
-            except FileNotFoundError:
-                if not skips_missing or self.exists(source):
-                    raise
+        with self._as_one_call():
+            sources, targets = pair_up(self, path1, self, path2, recursive, maxdepth)
+            if len(sources) != len(targets):
+                raise InvalidError(f"there are {len(sources)} sources and {len(targets)} targets")
+            for session, batch in self._in_batches(targets, sources):
+                # A list is copied in its order, since its last name may say that the others are there.
+                if is_one(path1) and len(batch) > 1 and self._copy_at_once(session, batch):
+                    continue
+                for pair in batch:
+                    try:
+                        self.cp_file(pair.other, pair.name, **options)
+                    except FileNotFoundError:
+                        if not skips_missing or self.exists(pair.other):
+                            raise
+
+    def _copy_at_once(self, session: SharedSession, batch: list[Pair]) -> bool:
+        containers, sources = zip(*(self._split(pair.other) for pair in batch), strict=True)
+        ends = _args.paths(sources), _args.paths(pair.path for pair in batch)
+        is_done = set(containers) == {session.container} and session._link.connection().copy_many(*ends)
+        if is_done:
+            self._settle(session)
+        return is_done
 
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
         (source, src), (target, dst) = self._locate(path1), self._locate(path2)
@@ -57,20 +78,22 @@ class Moves(Writes):
         self, path1: Any, path2: Any, recursive: bool = True, maxdepth: int | None = None, **_: Any
     ) -> None:
         """As `shutil.move`, for each source. All are checked first, and each is atomic within a container."""
-        moves = [move for ends in self._ends(path1, path2) if (move := self._plan(*ends, maxdepth))]
-        _check_apart(moves)
-        for source, old, target, new in moves:
-            if source is target:
-                source.rename(old, new)
-            else:
-                with source.view() as view:
-                    target._copy_from(view, old, new)
-                    self._settle(target)
-                    # No site may show the removal, or outlive this one with it, without the copy.
-                    source.wait_for(Session.token(target), self._timeout)
-                    source._remove_seen(view, old)
-        for session in {move.source for move in moves}:
-            self._settle(session)
+        with self._as_one_call():
+            ends = list(self._ends(path1, path2))
+            places = self._places_of([name for end in ends for name in end[:2]])
+            moves = [move for end in ends if (move := self._plan(places, *end, maxdepth))]
+            _check_apart(moves)
+            for source, old, target, new in moves:
+                if source is target:
+                    source.rename(old, new)
+                else:
+                    with source.view() as view:
+                        target._copy_from(view, old, new)
+                        self._settle_now(target)
+                        # No site may show the removal, or outlive this one with it, without the copy.
+                        source.wait_for(Session.token(target), self._timeout)
+                        source._remove_seen(view, old)
+                self._settle(source)
 
     def _ends(self, sources: Any, target: Any) -> Iterator[tuple[str, str, bool]]:
         """Each source with its new name, and whether it may replace a file there."""
@@ -97,13 +120,27 @@ class Moves(Writes):
     def _is_folder(self, name: str) -> bool:
         return "/" not in name or self.isdir(name)
 
-    def _plan(self, name: str, new_name: str, may_replace: bool, maxdepth: int | None) -> Move | None:
+    def _places_of(self, names: list[str]) -> Places:
+        """None for a container in which a name is refused: the moves are then checked in order."""
+        paths: dict[SharedSession, list[str]] = {}
+        for session, path in map(self._locate, names):
+            paths.setdefault(session, []).append(path)
+        places: Places = {}
+        for session, group in paths.items():
+            with contextlib.suppress(*MISSING, InvalidError, LinkError):
+                found = session._places(group, "removal")
+                places |= {(session, path): place for path, place in zip(group, found, strict=True)}
+        return places
+
+    def _plan(
+        self, places: Places, name: str, new_name: str, may_replace: bool, maxdepth: int | None
+    ) -> Move | None:
         (source, src), (target, dst) = self._locate(name), self._locate(new_name)
-        old = source._place(src, "removal").path
-        stat = source.stat(old)
+        old, stat = places.get((source, src)) or source._place(src, "removal")
+        stat = stat or source.stat(old)
         if stat.is_dir and maxdepth is not None:
             raise InvalidError(f"{name!r} is a directory, which moves whole; leave out maxdepth")
-        new, there = target._place(dst, "removal")
+        new, there = places.get((target, dst)) or target._place(dst, "removal")
         if source is target and new == old and may_replace:
             return None
         if there and not may_replace:

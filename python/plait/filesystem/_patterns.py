@@ -67,7 +67,8 @@ def pair_up(
     paths, into = expand(source_fs, source, recursive, maxdepth), False
     if is_one(source):
         if not recursive or maxdepth is not None:
-            paths = [path for path in paths if not source_fs.isdir(path)]
+            are_dirs = getattr(source_fs, "_are_dirs", lambda paths: map(source_fs.isdir, paths))
+            paths = [path for path, is_dir in zip(paths, are_dirs(paths), strict=True) if not is_dir]
         if not paths:
             return [], []
         if _is_pattern(source_fs, source_fs._strip_protocol(source)):

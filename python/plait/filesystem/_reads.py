@@ -3,6 +3,7 @@
 import contextlib
 import os
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -10,10 +11,11 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike
 
-from .. import _native
+from .. import _args, _native
 from .._reading import View
+from .._records import Stat
 from ..errors import Error, IsDirectoryError
-from ._files import ReadFile
+from ._files import SMALL, ReadFile
 from ._listings import MISSING, Listings
 from ._patterns import expand, is_one, literally, pair_up
 
@@ -55,37 +57,32 @@ class Reads(Listings):
         on_error: str = "return",
         **options: Any,
     ) -> list[bytes | Error]:
-        """Files of one container are read at one cut, and those that want the same range in one batch."""
+        """Files of one container are read at one cut, and all at once."""
         starts, ends = (
             bound if isinstance(bound, list) else [bound] * len(paths) for bound in (starts, ends)
         )
-        wanted = list(zip(paths, zip(starts, ends, strict=True), strict=True))
-        by_range = defaultdict(list)
-        for name, bounds in wanted:
-            by_range[bounds].append(name)
-        found: dict[tuple[str, tuple[Bound, Bound]], bytes | None] = {}
-        with contextlib.ExitStack() as stack:
-            views = {it.container: stack.enter_context(it.view()) for it in self._grouped(paths)}
-            for bounds, names in by_range.items():
-                if (span := _span(*bounds)) and not options.get("compression"):
-                    for container, group in self._by_container(
-                        it for it in names if self._split(it)[1]
-                    ).items():
-                        contents = views[container].get_many(group.values(), *span)
-                        found.update(zip(((name, bounds) for name in group), contents, strict=True))
-
-            def outcome(name: str, bounds: tuple[Bound, Bound]) -> bytes | Error:
-                try:
-                    if (content := found.get((name, bounds))) is not None:
-                        return content
-                    return self.cat_file(name, *bounds, view=views[self._split(name)[0]], **options)
-                except NO_FILE as error:
-                    # Callers take an error that is returned or omitted for a missing file.
-                    if on_error == "raise":
-                        raise
-                    return error
-
-            return [outcome(*item) for item in wanted]
+        wanted = list(zip(paths, starts, ends, strict=True))
+        by_container = defaultdict(list)
+        for number, (name, start, end) in enumerate(wanted):
+            container, path = self._split(name)
+            span = None if options.get("compression") or not path else _span(start, end)
+            by_container[container].append((number, span and (_args.path(path), *_args.span(*span))))
+        found: dict[int, bytes | Error] = {}
+        for container, ranges in by_container.items():
+            with self._fresh(container).view() as view:
+                contents = iter(view._reader().get_ranges([plain for _, plain in ranges if plain]))
+                for number, plain in ranges:
+                    content = next(contents) if plain else None
+                    try:
+                        if content is None:
+                            content = self.cat_file(*wanted[number], view=view, **options)
+                        found[number] = content
+                    except NO_FILE as error:
+                        # Callers take an error that is returned or omitted for a missing file.
+                        if on_error == "raise":
+                            raise
+                        found[number] = error
+        return [found[number] for number in range(len(wanted))]
 
     def cat(
         self,
@@ -122,31 +119,74 @@ class Reads(Listings):
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        pairs = pair_up(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
-        if is_one(lpath):
-            top = Path(LocalFileSystem._strip_protocol(lpath))
-            for folder in {above for name in pairs[1] for above in Path(name).parents}:
-                if folder.is_relative_to(top):
-                    _native.check_local_links(str(folder))
-        super().get(*pairs, callback=callback, **options)
+        with self._as_one_call():
+            names, targets = pair_up(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
+            if is_one(lpath):
+                top = Path(LocalFileSystem._strip_protocol(lpath))
+                parents = map(Path, set(map(os.path.dirname, targets)))
+                for folder in {above for parent in parents for above in (parent, *parent.parents)}:
+                    if folder.is_relative_to(top):
+                        _native.check_local_links(str(folder))
+            if options or not all(map(is_one, targets)):
+                super().get(names, targets, callback=callback, **options)
+                return
+            callback.set_size(len(targets))
+            for session, batch in self._in_batches(names, targets):
+                with session.view() as view:
+                    found = view._reader().small_files(_args.paths(it.path for it in batch), SMALL)
+                    for pair, file in callback.wrap(zip(batch, found, strict=True)):
+                        with callback.branched(pair.name, pair.other) as child:
+                            _download(view, pair.path, file, pair.other, child)
 
-    def get_file(self, rpath: str, lpath: Any = None, *args: Any, **options: Any) -> None:
-        """A new local file is no easier to read than the original, and goes if the copy fails."""
-        is_new = False
-        if lpath is not None and not isfilelike(lpath) and not options.get("outfile"):
-            _native.check_local_links(os.fsdecode(lpath))
-            stat = self._stat(rpath, follow=True)
-            if is_new := not stat.is_dir and not os.path.lexists(lpath):
-                os.makedirs(os.path.dirname(os.path.abspath(lpath)), exist_ok=True)
-        try:
-            if is_new:
-                os.close(os.open(lpath, os.O_CREAT | os.O_WRONLY, stat.mode & 0o777 | 0o200))
-            super().get_file(rpath, lpath, *args, **options)
-        except BaseException:
-            if is_new:
-                with contextlib.suppress(OSError):
-                    os.remove(lpath)
-            raise
+    def get_file(
+        self,
+        rpath: str,
+        lpath: Any = None,
+        callback: Any = DEFAULT_CALLBACK,
+        outfile: Any = None,
+        **options: Any,
+    ) -> None:
+        with self._as_one_call():
+            if lpath is None or isfilelike(lpath) or outfile:
+                super().get_file(rpath, lpath, callback, outfile, **options)
+            elif options:
+                with _local_copy(self._stat(rpath, follow=True), lpath):
+                    super().get_file(rpath, lpath, callback, **options)
+            else:
+                session, path = self._locate(rpath)
+                with session.view() as view:
+                    _download(view, path, None, lpath, callback)
+
+
+@contextlib.contextmanager
+def _local_copy(stat: Stat, local: Any) -> Iterator[None]:
+    """A new local file is no easier to read than the original, and goes if the copy fails."""
+    _native.check_local_links(os.fsdecode(local))
+    if is_new := not stat.is_dir and not os.path.lexists(local):
+        os.makedirs(os.path.dirname(os.path.abspath(local)), exist_ok=True)
+    try:
+        if is_new:
+            os.close(os.open(local, os.O_CREAT | os.O_WRONLY, stat.mode & 0o777 | 0o200))
+        yield
+    except BaseException:
+        if is_new:
+            with contextlib.suppress(OSError):
+                os.remove(local)
+        raise
+
+
+def _download(
+    view: View, path: str, known: tuple[Stat, bytes | None] | None, local: Any, callback: Any
+) -> None:
+    stat, content = known or (view.stat(path, follow_symlinks=True), None)
+    with _local_copy(stat, local):
+        if stat.is_dir:
+            return os.makedirs(local, exist_ok=True)
+        chunks = view.chunks(stat.path) if content is None else [content]
+        callback.set_size(stat.size)
+        with open(local, "wb") as file:
+            for chunk in chunks:
+                callback.relative_update(file.write(chunk))
 
 
 def _span(start: Bound, end: Bound) -> tuple[int, int | None] | None:

@@ -11,8 +11,10 @@ from .._intent import Intent
 from .._saving import SavedOnClose, closed_on_failure
 from ..errors import NotFoundError
 from ._appends import AppendFile
-from ._base import is_ours
+from ._base import Base, is_ours
+from ._batching import Arguments, Batching
 from ._compression import CompressedFile
+from ._files import SMALL
 from ._patterns import literally
 
 
@@ -78,5 +80,29 @@ def serve_as_a_store() -> None:
                     return {} if options.get("detail") else []
 
             self._rm, self._find = remove_literally, find_or_nothing
+        if isinstance(self.sync_fs, Base):
+            _batch_chunks(self)
 
     AsyncFileSystemWrapper.__init__ = __init__
+
+
+def _batch_chunks(wrapper: Any) -> None:
+    read_one, write_one = wrapper._cat_file, wrapper._pipe_file
+
+    async def read_many(calls: list[Arguments]) -> Any:
+        return await wrapper._cat_ranges(*map(list, zip(*calls, strict=True)))
+
+    async def write_many(calls: list[Arguments]) -> list[None]:
+        await wrapper._pipe(dict(calls))
+        return [None] * len(calls)
+
+    reads, writes = Batching(read_one, read_many), Batching(write_one, write_many)
+
+    async def cat_file(path: str, start: Any = None, end: Any = None, **options: Any) -> Any:
+        return await (read_one if options else reads)(path, start, end, **options)
+
+    async def pipe_file(path: str, value: Any, *args: Any, **options: Any) -> None:
+        is_plain = isinstance(value, bytes) and len(value) <= SMALL and not (args or options)
+        await (writes if is_plain else write_one)(path, value, *args, **options)
+
+    wrapper._cat_file, wrapper._pipe_file = cat_file, pipe_file

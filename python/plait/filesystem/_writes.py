@@ -1,5 +1,6 @@
 """Writing files and making directories. Each call looks first, to follow links and refuse the wrong kind."""
 
+import contextlib
 import errno
 import io
 import itertools
@@ -19,8 +20,9 @@ from .._intent import Intent
 from .._saving import closed_on_failure
 from ..errors import InvalidError, _from_errno
 from ._appends import AppendFile
+from ._base import Pair
 from ._compression import wrap_compressors
-from ._files import ReadFile
+from ._files import SMALL, ReadFile
 from ._outputs import WriteFile
 from ._patterns import pair_up
 from ._reads import Reads
@@ -122,7 +124,23 @@ class Writes(Reads):
         **options: Any,
     ) -> None:
         pairs = pair_up(LocalFileSystem(), lpath, self, rpath, recursive, maxdepth)
-        super().put(*pairs, callback=callback, **options)
+        with self._as_one_call():
+            callback.set_size(len(pairs[1]))
+            for session, batch in self._in_batches(pairs[1], pairs[0]):
+                is_plain = not self._intrans and options.get("mode", "overwrite") == "overwrite"
+                entries = ((pair, _small_entry(pair) if is_plain else None) for pair in batch)
+                for are_small, group in itertools.groupby(entries, lambda it: it[1] is not None):
+                    run = list(group)
+                    is_done = are_small and session._link.connection().save_many([it for _, it in run if it])
+                    if is_done:
+                        self._settle(session)
+                    for pair, entry in callback.wrap(run):
+                        with callback.branched(pair.other, pair.name) as child:
+                            if entry and is_done:
+                                child.set_size(len(entry[2]))
+                                child.relative_update(len(entry[2]))
+                            else:
+                                self.put_file(pair.other, pair.name, callback=child, **options)
 
     def put_file(
         self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
@@ -167,6 +185,18 @@ class Writes(Reads):
             self._settle(session)
         elif not exist_ok:
             raise _from_errno(errno.EEXIST, path)
+
+
+def _small_entry(pair: Pair) -> tuple[bytes, _args.Attrs, bytes] | None:
+    """The path, attributes and bytes for a directory or a small file. All else is left to `put_file`."""
+    with contextlib.suppress(OSError):
+        path, local = _args.path(pair.path), os.stat(pair.other)
+        if path and stat.S_ISDIR(local.st_mode):
+            return path, _args.attrs("directory"), b""
+        if stat.S_ISREG(local.st_mode) and local.st_size <= SMALL:
+            with open(pair.other, "rb", buffering=0) as file:
+                return path, _args.attrs("file", bits=local.st_mode & 0o777), file.readall()
+    return None
 
 
 def _open_mode(mode: str) -> str:

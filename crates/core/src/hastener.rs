@@ -1,0 +1,61 @@
+//! Hastens the cut that a call waits for.
+//!
+//! The caller's node tells the lane's keeper. Once that has sealed enough, it feeds the index and tells the cutter, both
+//! ahead of the usual pace. Each step has a budget, and a lost message costs only the haste.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use plait_model::{LaneId, Offset};
+use plait_protocol::wire::demand::Demand;
+use plait_protocol::wire::peer::Message;
+use plait_protocol::{Now, ms};
+
+use crate::lane::keeper::Keepers;
+use crate::round::voter::Voter;
+use crate::ship::shipper::Head;
+use crate::state::context::Context;
+use crate::state::pace::Pacer;
+
+/// A call that has waited this long for the batches will not notice a round more.
+const KEPT: Duration = ms(1000);
+
+#[derive(Default)]
+pub struct Hastener {
+    /// How far each lane that this node keeps is awaited, and until when.
+    awaited: BTreeMap<LaneId, (Offset, Now)>,
+    asking: Pacer,
+    feeding: Pacer,
+}
+
+impl Hastener {
+    pub fn awaited(&mut self, cx: &mut Context, lane: LaneId, end: Offset) {
+        let awaited = self.awaited.entry(lane).or_insert((end, cx.now() + KEPT));
+        awaited.0 = end.max(awaited.0);
+        cx.wake_now();
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, voter: &Voter, keepers: &mut Keepers) {
+        let wanted = cx.take_hastened();
+        let (Some(gap), Some(cutter)) = (cx.pace().hastened, voter.cutter()) else { return self.awaited.clear() };
+        for (lane, end) in wanted {
+            match cx.keeper_of(lane) {
+                Some(keeper) if keeper == cx.me() => self.awaited(cx, lane, end),
+                // One call can wait for all of a large site's lanes.
+                Some(keeper) if self.asking.next() <= cx.now() => {
+                    self.asking.book(cx.now(), gap / 8);
+                    cx.send(keeper, Message::Demand(Demand::Awaited(lane, end)));
+                }
+                _ => {}
+            }
+        }
+        self.awaited.retain(|&lane, &mut (end, until)| cx.now() < until && cx.cuts().known.upto(lane) < end);
+        let is_sealed = |lane, end| keepers.get(lane).is_some_and(|keeper| keeper.sealed() >= end);
+        if self.awaited.iter().any(|(&lane, it)| is_sealed(lane, it.0)) && cx.paced(&mut self.feeding, gap) {
+            for (lane, (end, _)) in self.awaited.extract_if(.., |&lane, it| is_sealed(lane, it.0)) {
+                cx.send(cutter, Message::Demand(Demand::Fed(lane, end)));
+            }
+            keepers.outbound.hasten(cx);
+        }
+    }
+}
