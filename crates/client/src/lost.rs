@@ -32,7 +32,7 @@ pub struct LostWrite {
     /// The log of the first write.
     pub log: (LaneId, LogId),
     record: Path,
-    group: Group,
+    pub group: Group,
 }
 
 /// A container's lost writes at one view, which it leases: unsaved files, the latest first, and then the others by path.

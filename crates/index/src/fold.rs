@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use plait_model::change::meta_bytes;
 use plait_model::incarnation::{self, Incarnation, Write};
-use plait_model::origin::Identity;
+use plait_model::origin::{Identity, rename_tag};
 use plait_model::query::{Lineage, Stat};
 use plait_model::stencil::Stencil;
 use plait_model::ties::{History, Relisting, Ties};
@@ -19,17 +19,24 @@ const META_BYTES: usize = 16 * limits::META;
 /// Where sizes stop. No write may name an offset beyond [`limits::FILE`], but appends can pass it, and are kept whole.
 const LONGEST: u64 = 4 * limits::FILE;
 
+/// A mask tells so many renames apart.
+const RENAMES: usize = 64;
+
 /// The operations that renames carried away. A rename hides only operations below its own key, and
 /// never another rename.
 #[derive(Clone, Debug, Default)]
 pub struct Mask {
     pub through: Option<OrderKey>,
     seen: BTreeMap<SessionId, Time>,
+    /// For the first few renames that were added, each one's key and the last operation that it names.
+    renames: Vec<(OrderKey, OrderKey)>,
 }
 
 impl Mask {
     pub fn add(&mut self, key: OrderKey, moved: &Moved) {
         self.through = self.through.max(moved.through.min(Some(key)));
+        let last = moved.seen.iter().max().filter(|_| self.renames.len() < RENAMES);
+        self.renames.extend(last.map(|&last| (key, last)));
         for seen in &moved.seen {
             let latest = key.time.checked_sub(u64::from(seen.session >= key.session));
             if let Some(time) = latest.min(Some(seen.time)) {
@@ -60,6 +67,11 @@ impl Mask {
     /// The highest key that it hides.
     pub fn highest(&self) -> Option<OrderKey> {
         self.seen.iter().map(|(&session, &time)| OrderKey { time, session }).max().max(self.through)
+    }
+
+    /// The earliest rename that took an operation after the one at `key`, which it does not hide.
+    fn first_to_leave(&self, key: OrderKey) -> Option<OrderKey> {
+        self.renames.iter().filter(|(_, last)| *last > key).map(|&(rename, _)| rename).min()
     }
 
     pub fn sessions(&self) -> usize {
@@ -174,6 +186,7 @@ pub struct Inode {
     rewritten: Option<OrderKey>,
     readmitted: Option<OrderKey>,
     taken: Option<OrderKey>,
+    left_by: u32,
     origin: Option<Identity>,
     ties: Ties,
     /// The time of the last write that would have begun the file, in a view without the rename or link that made it.
@@ -201,6 +214,7 @@ impl Inode {
             rewritten: None,
             readmitted: None,
             taken: None,
+            left_by: 0,
             origin: None,
             ties: Ties::default(),
             joined: None,
@@ -211,8 +225,9 @@ impl Inode {
 
     pub fn into_stat(self, path: Path) -> Stat {
         let Self { kind, size, mtime, dated, mode, meta, last, born, rewritten, taken, digest, .. } = self;
-        let (readmitted, writes, origin) = (self.readmitted, self.writes, self.origin);
-        let lineage = Lineage { born: Some(born), rewritten, readmitted, taken, digest, writes, origin };
+        let Self { readmitted, writes, origin, left_by, .. } = self;
+        let lineage =
+            Lineage { born: Some(born), rewritten, readmitted, taken, left_by, digest, writes, origin };
         let mut ties = self.ties;
         if let Some(until) = self.joined {
             ties.add_root(&path, born.time, until);
@@ -226,6 +241,7 @@ impl Inode {
         if self.born == key {
             self.mode = mode.unwrap_or(self.mode);
             self.taken = mask.highest().filter(|taken| *taken > key);
+            self.left_by = mask.first_to_leave(key).map_or(0, rename_tag);
             self.rewritten =
                 self.rewritten.max(undone.filter(|undone| self.kind == Kind::File && *undone > key));
         }
@@ -300,7 +316,7 @@ impl State {
                 inode.date(key);
                 inode.mode = attrs.mode.unwrap_or(inode.mode);
                 inode.meta = std::mem::take(&mut attrs.meta);
-                inode.origin = plait_model::origin::take(&mut inode.meta);
+                inode.origin = plait_model::origin::take(&mut inode.meta).map(|it| it.brought_by(key));
                 inode.ties = Ties::take(&mut inode.meta);
                 inode.ties.begin_history(key);
                 mtime = attrs.mtime.unwrap_or(mtime);

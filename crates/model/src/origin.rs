@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Meta, Path, Time, compat, path};
+use crate::{Meta, OrderKey, Path, Time, compat, path};
 
 /// It sorts first, so it stays in the put of a file whose metadata takes several records.
 const KEY: &str = "\0id";
@@ -31,20 +31,41 @@ pub struct Descent {
     pub renames: u32,
     /// For each of its last renames, a hash of that and those before. The newest is lowest.
     pub trail: u64,
+    /// The [tag](rename_tag) of its first rename, or zero if that is unknown.
+    pub taken_by: u32,
+    /// Likewise for a rename that took later writes from the path where it began, and left it behind.
+    pub left_by: u32,
+}
+
+/// Stands for the rename with this key.
+pub fn rename_tag(key: OrderKey) -> u32 {
+    (xxhash_rust::xxh3::xxh3_64_with_seed(&key.time.to_le_bytes(), key.session) as u32).max(1)
 }
 
 impl Descent {
     /// It meets every other.
-    pub const ANY: Self = Self { from: 0, until: Time::MAX, renames: 0, trail: 0 };
+    pub const ANY: Self = Self { from: 0, until: Time::MAX, renames: 0, trail: 0, taken_by: 0, left_by: 0 };
 
     /// False only if the two are known to be different files.
     pub fn meets(&self, other: &Self) -> bool {
-        self.from <= other.until && other.from <= self.until && (self.leads_to(other) || other.leads_to(self))
+        self.from <= other.until
+            && other.from <= self.until
+            && (self.leads_to(other) || other.leads_to(self))
+            && !self.was_left_by(other)
+            && !other.was_left_by(self)
+    }
+
+    fn was_left_by(&self, other: &Self) -> bool {
+        self.left_by != 0 && self.left_by == other.taken_by
     }
 
     /// Whether it meets every file that the other may be or become.
     pub fn covers(&self, other: &Self) -> bool {
-        self.from <= other.from && other.until <= self.until && self.leads_to(other)
+        self.from <= other.from
+            && other.until <= self.until
+            && self.leads_to(other)
+            && [0, other.taken_by].contains(&self.taken_by)
+            && [0, other.left_by].contains(&self.left_by)
     }
 
     fn leads_to(&self, later: &Self) -> bool {
@@ -61,6 +82,14 @@ impl Identity {
         Self { root: path::hash("origin", &crate::codec::encode(&(path, 0u8))), descent, is_link: false }
     }
 
+    /// As the put with this key brings it to a path. Its renamer could not know that key yet.
+    pub fn brought_by(mut self, put: OrderKey) -> Self {
+        if self.descent.renames == 1 && !self.is_link {
+            self.descent.taken_by = rename_tag(put);
+        }
+        self
+    }
+
     pub fn renamed(mut self, to: &Path) -> Self {
         if !self.is_link {
             let Descent { renames, trail, .. } = &mut self.descent;
@@ -75,21 +104,25 @@ impl Identity {
 }
 
 pub fn insert(meta: &mut Meta, Identity { root, descent, is_link }: Identity) {
-    let Descent { from, until, renames, trail } = descent;
+    let Descent { from, until, renames, trail, taken_by, left_by } = descent;
     let renames = u64::from(is_link) << u32::BITS | u64::from(renames);
-    meta.insert(KEY.into(), [root, from, until, renames, trail].map(|it| format!("{it:016x}")).concat());
+    let tags = Some(u64::from(left_by) << u32::BITS | u64::from(taken_by)).filter(|&tags| tags != 0);
+    let numbers = [root, from, until, renames, trail].into_iter().chain(tags);
+    meta.insert(KEY.into(), numbers.map(|it| format!("{it:016x}")).collect());
 }
 
 /// `None` for a user's metadata. An earlier release's form gives no identity.
 pub(crate) fn parse(name: &str, value: &str) -> Option<Option<Identity>> {
-    if name != KEY || value.len() != 5 * DIGITS {
+    if name != KEY || ![5 * DIGITS, 6 * DIGITS].contains(&value.len()) {
         return (name == KEY && compat::is_identity_of_version_6(value)).then_some(None);
     }
     let number = |at: usize| u64::from_str_radix(value.get(at..at + DIGITS)?, 16).ok();
     let numbers: Vec<_> = (0..value.len()).step_by(DIGITS).map(number).collect::<Option<_>>()?;
-    let [root, from, until, renames, trail] = numbers[..] else { return None };
+    let [root, from, until, renames, trail, ..] = numbers[..] else { return None };
+    let tags = numbers.get(5).copied().unwrap_or(0);
+    let (taken_by, left_by) = (tags as u32, (tags >> u32::BITS) as u32);
     // An empty stretch would not even meet itself.
-    let descent = Descent { from, until: until.max(from), renames: renames as u32, trail };
+    let descent = Descent { from, until: until.max(from), renames: renames as u32, trail, taken_by, left_by };
     Some(Some(Identity { root, descent, is_link: renames >> u32::BITS != 0 }))
 }
 
@@ -125,6 +158,21 @@ mod tests {
         }
         let view = |born| Identity::at(&Path::file("task").unwrap(), born, born);
         assert_eq!([4, 5, 9, 10].map(|born| meet(view(born), moved(first, "a"))), [false, true, true, false]);
+    }
+
+    #[test]
+    fn a_file_that_a_rename_left_behind_meets_only_what_other_renames_took() {
+        let at = |from, until| Identity::at(&Path::file("log").unwrap(), from, until);
+        let [leaving, other] = [1, 2].map(|session| OrderKey { time: 10, session });
+        let mut left = at(7, 7);
+        left.descent.left_by = rename_tag(leaving);
+        for mut left in [left, moved(left, "log.1")] {
+            let mut meta = Meta::new();
+            insert(&mut meta, left);
+            left = take(&mut meta).unwrap();
+            let taken = |by| moved(moved(at(5, 9), "log.1").brought_by(by), "log.2").descent;
+            assert_eq!([leaving, other].map(|by| left.descent.meets(&taken(by))), [false, true]);
+        }
     }
 
     #[test]

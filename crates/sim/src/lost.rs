@@ -30,7 +30,7 @@ impl Sim {
         let attempt = async || {
             let client = self.open(self.any_node_of(site)).await?;
             let view = client.session.view().await?.view().cloned().expect("it is not early");
-            let entry = |(LostWrite { path, time, .. }, copy)| Listed { path, time, copy };
+            let entry = |(LostWrite { path, time, group, .. }, copy)| Listed { path, time, group, copy };
             let listed: Vec<_> = client.lost().await?.into_iter().map(entry).collect();
             Ok::<_, Error>(self.world().oracle.mislisted(&view, &listed))
         };

@@ -1,4 +1,3 @@
-# xfail
 """In a partition Brisk appends to a log. Arden then appends too, and rotates it. Brisk's line stays under the
 old name, and a lock on that file must not block the rotated one. In the control Brisk appends last."""
 

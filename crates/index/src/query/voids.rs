@@ -198,7 +198,7 @@ pub fn list(now: Reader) -> Result<Vec<Voided>> {
         if place == files.len() {
             let [container, path] =
                 [key::container_of(name), key::path_of(name)].map(|it| String::from_utf8_lossy(it).into());
-            files.push(Voided { container, path, writes: 0, time: key.time });
+            files.push(Voided { container, path, writes: 0, time: key.time, is_displaced });
         }
         files[place].writes += u64::from(last.replace(key) != Some(key));
         cursor.advance()?;

@@ -195,6 +195,9 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         let moves = changes.values().filter_map(|change| change.moved());
         let taken = moves.flat_map(|moved| moved.through.iter().chain(&moved.seen)).max();
         lineage.taken = taken.copied().filter(|taken| Some(*taken) > lineage.born);
+        let leaves = |moved: &plait_model::Moved| moved.seen.iter().any(|&seen| Some(seen) > lineage.born);
+        let rename = changes.iter().find(|(_, change)| change.moved().is_some_and(leaves));
+        lineage.left_by = rename.map_or(0, |(&key, _)| plait_model::origin::rename_tag(key));
     }
     file
 }

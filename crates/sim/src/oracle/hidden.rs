@@ -1,6 +1,7 @@
 //! Nothing is silent: each acknowledged write shows, was overwritten, or is listed as lost with its bytes.
 
 use bytes::Bytes;
+use plait_model::lost::Group;
 use plait_model::{OrderKey, Path, View};
 
 use super::history::{Op, OpId};
@@ -10,6 +11,7 @@ use super::{Effect, Oracle};
 pub struct Listed {
     pub path: Path,
     pub time: u64,
+    pub group: Group,
     pub copy: Option<Bytes>,
 }
 
@@ -39,7 +41,7 @@ fn overwrites(later: &Effect, effect: &Effect) -> bool {
 }
 
 impl Hidden {
-    fn is_in(&self, Listed { path, time, copy }: &Listed) -> bool {
+    fn is_in(&self, Listed { path, time, copy, .. }: &Listed) -> bool {
         let has = |effect| match (plain(effect), copy) {
             (Effect::Put(data), Some(copy)) => copy.starts_with(data),
             (Effect::Append(data), Some(copy)) => {
@@ -107,6 +109,17 @@ impl Oracle {
         hidden
     }
 
+    /// Whether `put` is a rename or copy above the entry's last write, and does not follow from it.
+    fn was_replaced_unseen(&self, entry: &Listed, put: OrderKey) -> bool {
+        let writes = self.files.writes(&entry.path);
+        let rename =
+            writes.iter().find(|&&(key, op, _)| key == put && self.history.ops[op].borrowed.is_some());
+        rename.is_some_and(|&(_, rename, _)| {
+            let past = self.history.causal_past([rename]);
+            writes.iter().any(|&(key, op, _)| key.time == entry.time && key < put && !past.contains(&op))
+        })
+    }
+
     /// What is wrong with the list of a settled site with this view.
     pub fn mislisted(&mut self, view: &View, listed: &[Listed]) -> Option<String> {
         let (hidden, shown) = (self.hidden(view), self.shown(view));
@@ -116,6 +129,9 @@ impl Oracle {
             return Some(format!("{key:?} at {path:?} does not show, and no copy of a lost write has it"));
         }
         let is_needless = |entry: &&Listed| {
+            if let Group::Displaced(put) = entry.group {
+                return !self.was_replaced_unseen(entry, put);
+            }
             let (placed, writes) = (self.files.placed(&entry.path, &shown), self.files.writes(&entry.path));
             let is_whole = |&(key, op, effect): &(_, OpId, Option<&Effect>)| {
                 let is_void = matches!(effect, Some(Effect::ToFile(..)))

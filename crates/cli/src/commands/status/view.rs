@@ -72,9 +72,12 @@ pub fn describe(status: &Status, all: bool) -> String {
         );
     }
     let [void, unsaved] = [&status.voided, &status.unsaved].map(|it| it.as_deref().unwrap_or_default());
-    for (heading, files) in
-        [(["GONE WHILE OPEN", "VOID WRITES", "LAST"], void), (["NOT SAVED", "FILES", "WHEN"], unsaved)]
-    {
+    let (displaced, gone): (Vec<_>, Vec<_>) = void.iter().cloned().partition(|it| it.is_displaced);
+    for (heading, files) in [
+        (["GONE WHILE OPEN", "VOID WRITES", "LAST"], &gone[..]),
+        (["REPLACED UNSEEN", "FILES", "WHEN"], &displaced),
+        (["NOT SAVED", "FILES", "WHEN"], unsaved),
+    ] {
         if !files.is_empty() {
             parts.push(table(heading, files.iter().take(most).map(voided)) + &rest(files.len(), most));
         }
@@ -101,7 +104,7 @@ pub fn describe(status: &Status, all: bool) -> String {
     parts.join("\n\n")
 }
 
-fn voided(Voided { container, path, writes, time }: &Voided) -> [String; 3] {
+fn voided(Voided { container, path, writes, time, .. }: &Voided) -> [String; 3] {
     [format!("{container}/{}", Escaped(path.as_bytes())), writes.to_string(), show::time(*time as i64)]
 }
 

@@ -125,7 +125,13 @@ pub fn latest(now: Reader) -> Result<Vec<Voided>> {
                 describe(now, &name, &mut cursor)?
             {
                 let path = String::from_utf8_lossy(path.as_bytes()).into();
-                files.push(Voided { container: container.clone(), path, writes: 1, time });
+                files.push(Voided {
+                    container: container.clone(),
+                    path,
+                    writes: 1,
+                    time,
+                    is_displaced: false,
+                });
             }
             cursor.skip_prefix(&name)?;
         }
