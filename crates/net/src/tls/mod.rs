@@ -4,6 +4,7 @@
 //! clocks may be wrong.
 
 mod authority;
+mod congestion;
 mod duplex;
 mod former;
 mod identity;
@@ -78,7 +79,7 @@ impl Stream {
 
     /// Prepares a connection that another site opened for bulk traffic the other way.
     pub fn will_send_far(&mut self) {
-        self.0.get_ref().0.choose_congestion_control(true);
+        self.0.get_mut().0.choose_congestion_control(true);
     }
 }
 

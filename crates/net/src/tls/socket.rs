@@ -5,7 +5,6 @@ use std::io::{self, IoSlice};
 use std::net::{Shutdown, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
-use std::sync::Once;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{Sleep, sleep};
 
+use super::congestion::Congestion;
 use super::watch::{Reading, Watched};
 
 /// A connection whose other end stays silent, or reads nothing, for this long is closed.
@@ -34,6 +34,7 @@ const LOCAL_BUFFER: usize = 1 << 20;
 pub(super) struct Socket {
     watched: Watched,
     kind: Kind,
+    congestion: Congestion,
     read_size: usize,
     ahead: Vec<u8>,
     taken: usize,
@@ -71,7 +72,14 @@ impl Socket {
 
     fn of(socket: socket2::Socket, kind: Kind) -> Self {
         let watched = Watched::new(socket, matches!(kind, Kind::Local(_)));
-        Self { watched, kind, read_size: CLIENT_READ, ahead: Vec::new(), taken: 0 }
+        Self {
+            watched,
+            kind,
+            congestion: Congestion::default(),
+            read_size: CLIENT_READ,
+            ahead: Vec::new(),
+            taken: 0,
+        }
     }
 
     /// This end's address and the other's, if it is TCP.
@@ -88,21 +96,8 @@ impl Socket {
         self.watched.reading = reading;
     }
 
-    /// BBR keeps a long, lossy path full. Inside a site its pacing would only delay bursts.
-    pub fn choose_congestion_control(&self, cross_site: bool) {
-        static WARNING: Once = Once::new();
-        let chosen = self.watched.socket.set_tcp_congestion(if cross_site { b"bbr" } else { b"cubic" });
-        if let Err(error) = chosen
-            && cross_site
-        {
-            WARNING.call_once(|| {
-                tracing::warn!(
-                    %error,
-                    "cannot use BBR, so links to other sites that lose packets will be slow: load the module \
-                     tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control"
-                );
-            });
-        }
+    pub fn choose_congestion_control(&mut self, cross_site: bool) {
+        self.congestion = Congestion::choose(&self.watched.socket, cross_site);
     }
 
     /// Prepares for bulk traffic.
@@ -153,6 +148,8 @@ impl AsyncWrite for Socket {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        let Self { congestion, watched, .. } = &mut *self;
+        congestion.before_sending(&watched.socket);
         let sent = self.watched.poll_send(cx, slices);
         if let Kind::Local(patience) = &mut self.kind {
             if sent.is_pending() {
