@@ -49,7 +49,7 @@ fn the_handoff_starts_its_cluster_and_verifies_every_write() {
     let _cluster = cluster(dir.path());
     let run = report(start(dir.path(), &format!("bench handoff --dev . --json {LOAD}")));
     assert_all_verified(&run);
-    assert_eq!(run.1["stages"].as_array().unwrap().len(), 10, "{}", run.1);
+    assert_eq!(run.1["stages"].as_array().unwrap().len(), 12, "{}", run.1);
     assert!(run.1["machines"][0]["switches_per_s"].as_f64() > Some(0.0), "{}", run.1);
     assert!(run.1["not_fresh_because"].to_string().contains("shorter than 30 s"), "{}", run.1);
     // Each of the other two sites needs every byte.

@@ -64,17 +64,23 @@ impl Part {
         Ok(part)
     }
 
-    async fn scrape(&self) -> Vec<Option<Page>> {
+    /// Its share of the site's nodes.
+    fn nodes(&self) -> Vec<&String> {
         let parts = self.plan.parts_at(self.site);
-        let nodes = self.config.nodes.iter().skip((self.number - parts.start) as usize).step_by(parts.len());
-        Page::scrape(&self.config, &nodes.collect::<Vec<_>>()).await
+        self.config.nodes.iter().skip((self.number - parts.start) as usize).step_by(parts.len()).collect()
+    }
+
+    async fn scrape(&self) -> Vec<Option<Page>> {
+        Page::scrape(&self.config, &self.nodes()).await
     }
 
     async fn time_nodes(&self, run: &Run) {
         run.clock.until(self.plan.window()).await;
         let pages = self.scrape().await.into_iter().zip(&self.pages);
-        for page in pages.filter_map(|(after, before)| after?.since(before.as_ref()?)) {
-            run.tally.lock().stages.nodes.add(&page);
+        for (node, page) in
+            self.nodes().into_iter().zip(pages.map(|(after, before)| after?.since(before.as_ref()?)))
+        {
+            page.inspect(|page| run.tally.lock().stages.add_node(node, page));
         }
     }
 

@@ -21,6 +21,8 @@ const READS_AT_ONCE: usize = 16;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sighting {
     pub id: WriteId,
+    /// By its number at its site.
+    pub reader: u32,
     /// When a watch or follow reported it, or a write before it to the same file.
     pub noticed: Stamp,
     pub at: Stamp,
@@ -95,7 +97,12 @@ impl Reader {
     fn saw(&self, writes: Vec<WriteId>, noticed: Stamp) {
         let at = self.run.clock.now().into();
         let remote = writes.into_iter().filter(|id| !self.local_writers.contains(&id.writer));
-        self.lookout.sightings.lock().extend(remote.map(|id| Sighting { id, noticed, at }));
+        self.lookout.sightings.lock().extend(remote.map(|id| Sighting {
+            id,
+            reader: self.number,
+            noticed,
+            at,
+        }));
     }
 
     async fn read(self, files: Vec<(Path, WriteId)>, noticed: Stamp, output: u64) -> Result<()> {

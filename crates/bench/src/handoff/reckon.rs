@@ -50,8 +50,9 @@ pub fn visibility(run: &Run, writers: &[Writer], sites: Vec<Vec<Sighting>>) {
             }
             for seen in sites.iter().filter_map(|site| site.get(&id)) {
                 let (noticed, at) = (Duration::from(seen.noticed), Duration::from(seen.at));
-                tally.stages.notice.record(noticed.saturating_sub(acked));
-                tally.stages.read.record(at - noticed);
+                let way = || format!("writer {} to reader {}, at {acked:.1?}", id.writer, seen.reader);
+                let is_busiest = run.plan.weight(id.writer) > 1.0;
+                tally.stages.add_write((noticed.saturating_sub(acked), at - noticed), is_busiest, way);
             }
             let at_each = sites.iter().map(|site| site.get(&id).map(|seen| Duration::from(seen.at)));
             let seen = at_each.reduce(|a, b| Some(a?.max(b?))).flatten().unwrap_or_else(|| {

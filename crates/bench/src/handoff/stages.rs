@@ -20,9 +20,19 @@ pub struct Stages {
     pub send: Latency,
     /// From an acknowledgement until a watch or follow at another site reported the write.
     pub notice: Latency,
+    /// The same for the busiest writers alone.
+    pub notice_of_busiest: Latency,
     /// From then until the reader had checked its bytes.
     pub read: Latency,
-    pub nodes: Page,
+    nodes: Page,
+    /// For each of the nodes' stages, the node with the highest p99. For the others, the slowest write.
+    slowest: BTreeMap<String, Slowest>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Slowest {
+    pub ms: f64,
+    pub place: String,
 }
 
 /// Nodes' histograms, by stage.
@@ -42,6 +52,7 @@ pub struct Stage {
     pub count: u64,
     pub mean_ms: f64,
     pub p99_ms: f64,
+    pub slowest: Option<Slowest>,
 }
 
 impl Page {
@@ -107,7 +118,13 @@ impl Page {
         let (to, upto) = points().find(|point| point.1 >= 0.99 * count)?;
         let width = if to < u64::MAX as f64 { to - from } else { 0.0 };
         let p99_ms = rounded((from + width * (0.99 * count - below) / (upto - below)) / 1e3);
-        Some(Stage { name, count: count as u64, mean_ms: rounded(1e3 * sum_s / count), p99_ms })
+        Some(Stage {
+            name,
+            count: count as u64,
+            mean_ms: rounded(1e3 * sum_s / count),
+            p99_ms,
+            slowest: None,
+        })
     }
 }
 
@@ -115,28 +132,65 @@ impl Stages {
     pub fn add(&mut self, other: &Self) {
         self.send.add(&other.send);
         self.notice.add(&other.notice);
+        self.notice_of_busiest.add(&other.notice_of_busiest);
         self.read.add(&other.read);
         self.nodes.add(&other.nodes);
+        other.slowest.iter().for_each(|(stage, it)| self.note_slowest(stage, it.ms, || it.place.clone()));
+    }
+
+    pub fn add_node(&mut self, address: &str, page: &Page) {
+        self.nodes.add(page);
+        for (metric, stage) in page.0.keys().filter_map(|metric| Some((metric, page.stage("", metric)?))) {
+            self.note_slowest(metric, stage.p99_ms, || format!("p99 at {address}"));
+        }
+    }
+
+    /// Takes in how long a write took to be noticed at one site, and then to be read.
+    pub fn add_write(
+        &mut self,
+        (notice, read): (Duration, Duration),
+        is_busiest: bool,
+        way: impl Fn() -> String,
+    ) {
+        self.notice.record(notice);
+        if is_busiest {
+            self.notice_of_busiest.record(notice);
+        }
+        self.read.record(read);
+        for (stage, time) in [("notice", notice), ("read", read)] {
+            self.note_slowest(stage, rounded(1e3 * time.as_secs_f64()), &way);
+        }
+    }
+
+    fn note_slowest(&mut self, stage: &str, ms: f64, place: impl Fn() -> String) {
+        if self.slowest.get(stage).is_none_or(|slowest| ms > slowest.ms) {
+            self.slowest.insert(stage.into(), Slowest { ms, place: place() });
+        }
     }
 
     /// Those that were timed, in the order in which a write passes them.
     pub fn list(&self, ack: &Latency) -> Vec<Stage> {
-        let timed = |name, waits: &Latency| {
-            let stage =
-                Stage { name, count: waits.count(), mean_ms: waits.mean_ms(), p99_ms: waits.ms(0.99) };
-            (stage.count > 0).then_some(stage)
+        let slowest = |key: &str| self.slowest.get(key).cloned();
+        let timed = |name, key, waits: &Latency| {
+            let (count, mean_ms, p99_ms) = (waits.count(), waits.mean_ms(), waits.ms(0.99));
+            (count > 0).then(|| Stage { name, count, mean_ms, p99_ms, slowest: slowest(key) })
         };
+        let at_nodes =
+            |name, metric| Some(Stage { slowest: slowest(metric), ..self.nodes.stage(name, metric)? });
         let stages = [
-            timed("due to acknowledged", ack),
-            timed("due to sent", &self.send),
-            self.nodes.stage("in the home node", "ack"),
-            self.nodes.stage("batch to own sync", "own_sync"),
-            self.nodes.stage("batch to sealed", "own_seal"),
-            timed("acknowledged to noticed", &self.notice),
-            self.nodes.stage("written to sealed elsewhere", "remote_age"),
-            self.nodes.stage("arrived to sealed there", "remote_seal"),
-            self.nodes.stage("sealed to published there", "remote_publish"),
-            timed("noticed to read", &self.read),
+            timed("due to acknowledged", "", ack),
+            timed("due to sent", "", &self.send),
+            at_nodes("in the home node", "ack"),
+            at_nodes("batch to own sync", "own_sync"),
+            at_nodes("batch to sealed", "own_seal"),
+            timed("acknowledged to noticed", "notice", &self.notice),
+            timed("that for the busiest writers", "", &self.notice_of_busiest),
+            at_nodes("sealed to shipped", "ship_wait"),
+            at_nodes("shipped to confirmed", "ship_confirm"),
+            at_nodes("written to sealed elsewhere", "remote_age"),
+            at_nodes("arrived to sealed there", "remote_seal"),
+            at_nodes("sealed to published there", "remote_publish"),
+            timed("noticed to read", "read", &self.read),
         ];
         stages.into_iter().flatten().collect()
     }
@@ -144,7 +198,8 @@ impl Stages {
 
 impl fmt::Display for Stage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:<28} mean {:7.1} ms, p99 {:7.1} ms", self.name, self.mean_ms, self.p99_ms)
+        write!(f, "{:<28} mean {:7.1} ms, p99 {:7.1} ms", self.name, self.mean_ms, self.p99_ms)?;
+        self.slowest.iter().try_for_each(|Slowest { ms, place }| write!(f, ", slowest {ms:.0} ms ({place})"))
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a stream to another site has sent and its puller has not confirmed.
 //!
 //! The window follows the rate of confirmations, so a backlog waits on the sender's disk rather than in
-//! a queue, where nothing could pass it. A fast stream that still queues is spread over more connections.
+//! a queue, where nothing could pass it. A fast stream is spread over more connections.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -28,6 +28,13 @@ pub const MOST_STRIPES: usize = 8;
 /// last one gained raised its rate by this factor. Otherwise the link itself is taken to be the limit.
 const FAST_STRIPE: f64 = 4e6;
 const GAIN: f64 = 1.1;
+/// It also gains one before it queues, if each has this many bytes on their way. Linux buffers 4 MiB for a connection,
+/// which needs twice its usual load to repair a loss or catch up.
+const FULL_STRIPE: f64 = 1.5e6;
+/// A connection is opened this many round trips before it takes a run, since the whole lane would wait for its handshakes.
+const OPENING: u32 = 3;
+/// A new connection counts as having this share of the stream's rate, so that it gains its load while its window opens.
+const NEW_SHARE: f64 = 0.125;
 const RESTRIPE_AFTER: Duration = ms(1000);
 /// After this long it tries one more whatever the last one gained.
 const RETRY_AFTER: Duration = ms(30_000);
@@ -52,6 +59,8 @@ pub struct Flight {
     runs: VecDeque<Sent>,
     stripes: [Stripe; MOST_STRIPES],
     extra_stripes: usize,
+    /// The last connection that has been opened, and when.
+    opened: (usize, Now),
     /// When that last changed, and the peak rate then.
     restriped: (Now, f64),
     /// Bytes confirmed in a second.
@@ -65,21 +74,24 @@ pub struct Flight {
 impl Flight {
     /// Notes a run, and says which connection takes it: the one that will be through its load first.
     pub fn send(&mut self, now: Now, range: Range<Offset>) -> usize {
-        let wait = |&number: &usize| self.stripes[number].load as f64 / (self.stripes[number].rate + 1.0);
+        let least = 1.0 + NEW_SHARE * self.rate;
+        let wait = |&it: &usize| self.stripes[it].load as f64 / (self.stripes[it].rate + least);
         let stripe = (0..=self.extra_stripes).min_by(|a, b| wait(a).total_cmp(&wait(b))).unwrap_or(0);
         self.stripes[stripe].load += range.end - range.start;
         self.runs.push_back(Sent { range, at: now, stripe });
         stripe
     }
 
-    /// The puller has all before `next`, and the runs that start at `early`.
-    pub fn confirm(&mut self, now: Now, link: &mut Link, next: Offset, early: &[Offset]) {
+    /// The puller has all before `next`, and the runs that start at `early`. Gives the time that the oldest of them took.
+    pub fn confirm(&mut self, now: Now, link: &mut Link, next: Offset, early: &[Offset]) -> Option<Duration> {
+        let mut longest = None;
         self.runs.retain(|Sent { range, at, stripe }| {
             let arrived = range.end <= next || early.binary_search(&range.start).is_ok();
             if arrived {
                 self.stripes[*stripe].load -= range.end - range.start;
                 self.stripes[*stripe].confirmed.count(range.end - range.start);
                 link.confirmed_after(now - *at);
+                longest.get_or_insert(now - *at);
             }
             !arrived
         });
@@ -93,6 +105,7 @@ impl Flight {
             link.note_queue(now);
         }
         self.restripe(now, link);
+        longest
     }
 
     fn restripe(&mut self, now: Now, link: &Link) {
@@ -100,9 +113,13 @@ impl Flight {
         let queues = self.runs.front().is_some_and(|run| now > run.at + link.round_trip() + SLACK / 2);
         let promising = self.peak > GAIN * peak_then || now > since + RETRY_AFTER;
         let each = self.peak / (1 + self.extra_stripes) as f64;
+        let load = each * link.round_trip().as_secs_f64();
+        let has_spare = self.opened.0 > self.extra_stripes + 1
+            || (self.opened.0 > self.extra_stripes && now > self.opened.1 + OPENING * link.round_trip());
+        let is_short = (queues && promising) || (has_spare && load > FULL_STRIPE);
         if now < since + RESTRIPE_AFTER {
             return;
-        } else if queues && promising && each > FAST_STRIPE && self.extra_stripes + 1 < MOST_STRIPES {
+        } else if is_short && each > FAST_STRIPE && self.extra_stripes + 1 < MOST_STRIPES {
             self.extra_stripes += 1;
         } else if self.extra_stripes > 0 && each < FAST_STRIPE / 2.0 {
             self.extra_stripes -= 1;
@@ -110,6 +127,15 @@ impl Flight {
             return;
         }
         self.restriped = (now, self.peak);
+    }
+
+    /// A connection to open now, since the stream may need it soon.
+    pub fn stripe_to_open(&mut self, now: Now) -> Option<usize> {
+        let next = self.extra_stripes + 1;
+        let is_due =
+            next > self.opened.0 && next < MOST_STRIPES && self.peak / next as f64 > FAST_STRIPE / 2.0;
+        self.opened = if is_due { (next, now) } else { self.opened };
+        is_due.then_some(next)
     }
 
     /// How many more bytes may be on their way.

@@ -16,7 +16,7 @@ use crate::state::pace::Meter;
 
 /// A lane is behind once it lags by this many bytes plus this many seconds of its growth, and until it
 /// lags by those seconds alone.
-const FRESH: (f64, f64) = (2e6, 0.25);
+const FRESH: (f64, f64) = (2e6, 0.5);
 /// While batches wait, the puller runs ahead by this many bytes, plus this many seconds of the rate.
 const AHEAD: (f64, f64) = (1e6, 1.0);
 
@@ -35,6 +35,8 @@ const DUE: Limits = Limits { seal: ms(150), index: ms(500) };
 const DUE_IN_BULK: Limits = Limits { index: ms(170), ..DUE };
 /// At this multiple of the author's rate, a backlog drains in a little less time than it took to grow.
 const CATCHING_UP: f64 = 2.2;
+/// While a fresh lane would pass, one that is behind gets at least this multiple. With less it would never catch up.
+const GAINING: f64 = 1.25;
 
 /// The search for what is spare multiplies the recent rate, plus a seed in bytes a second, by the gain.
 struct Search {
@@ -50,8 +52,8 @@ const EAGER: Search = Search { most_gain: BOLD.most_gain, ..WARY };
 const WARY_FOR: Duration = ms(5000);
 /// The bytes a second that pass whatever the waits.
 const TRICKLE: f64 = 100e3;
-/// A node that is late to its tick is busy, and does not make up for it.
-const LONGEST_STEP: Duration = ms(30);
+/// A node that is late to its tick is busy. It makes up only for what the author has written meanwhile, up to the second.
+const LONGEST_STEP: (Duration, Duration) = (ms(30), ms(250));
 
 /// What each byte of such a batch counts for against a fixed allowance. Records weigh far more than data,
 /// because the queue that they cause shows only a round later.
@@ -146,7 +148,7 @@ impl Intake {
 
     /// What the rate allows since the last tick. `is_urgent` if the site's own sessions wait for the lane.
     pub fn tick(&mut self, now: Now, index: Duration, is_urgent: bool) -> Vec<Batch> {
-        let step = LONGEST_STEP.min(now - std::mem::replace(&mut self.ticked, now));
+        let step = now - std::mem::replace(&mut self.ticked, now);
         (self.growth, self.taken) = (self.growing.per_second(now), self.taking.per_second(now));
         let (gain, due_gain) = (SPARE.gain(self.sealing.wait(now), index), self.due_gain(now, index));
         if gain < 1.0 {
@@ -159,7 +161,9 @@ impl Intake {
         let spare = found(if now < self.wary_until { WARY } else { BOLD }, gain);
         let urgent = if is_urgent { found(EAGER, due_gain) } else { 0.0 };
         let due = due_gain.min(CATCHING_UP) * self.growth;
-        self.debt -= spare.max(urgent).max(due).max(TRICKLE / weight) * step.as_secs_f64();
+        let paced = spare.max(urgent).max(due).max(TRICKLE / weight) * step.min(LONGEST_STEP.0).as_secs_f64();
+        let least = if due_gain > 0.0 { GAINING * self.growth } else { 0.0 };
+        self.debt -= paced.max(least * step.min(LONGEST_STEP.1).as_secs_f64());
         let affordable = |batch: &&Batch| {
             let affordable = self.debt < 0.0;
             if affordable {

@@ -18,6 +18,7 @@ use super::flight::{Flight, MOST_STRIPES};
 
 use crate::state::context::Context;
 use crate::state::pace::Pacer;
+use crate::state::stages::Unpublished;
 
 /// A stream whose puller is silent stops sending. It is remembered for longer, so that a puller that was
 /// only delayed is not sent everything again.
@@ -54,6 +55,7 @@ struct Stream {
     owes_word: bool,
     reading: Option<JobId>,
     pacer: Pacer,
+    unsent: Unpublished,
     /// Where the last run on each connection ended.
     ends: [Offset; MOST_STRIPES],
     /// `None` inside the site.
@@ -102,11 +104,15 @@ impl Stream {
         (self.renewed, self.owes_word) = (cx.now(), true);
         let Some(flight) = &mut self.flight else { return };
         let now = cx.now();
-        flight.confirm(now, cx.wan_mut().link(self.to.site), pull.from, &pull.early);
+        if let Some(time) = flight.confirm(now, cx.wan_mut().link(self.to.site), pull.from, &pull.early) {
+            cx.stages_mut().ship_confirm.record(time);
+        }
+        let unopened = flight.stripe_to_open(now);
         if flight.overdue > 0 {
             // The puller finds out that a run was lost from the next message on the same connection.
             flight.extra_stripes_in_use().for_each(|stripe| self.say_idle(cx, stripe, true));
         }
+        unopened.inspect(|&stripe| self.say_idle(cx, stripe, true));
     }
 
     /// How large the next message may be, or `None` if the link takes no more now.
@@ -169,6 +175,10 @@ impl Stream {
         let available = if self.to.site == cx.me().site && !is_live { held } else { held.min(sealed) };
         self.head = available;
         self.send_what_it_may(cx, keeper, available);
+        if self.flight.is_some() {
+            let now = cx.now();
+            self.unsent.advance(&mut cx.stages_mut().ship_wait, now, available, self.at);
+        }
         if let Some(flight) = &self.flight {
             let (class, is_own) = (self.class(cx), self.lane.author() == cx.me());
             let need = &mut cx.wan_mut().link(self.to.site).needs[class as usize];
@@ -212,6 +222,7 @@ impl Shipper {
             owes_word: true,
             reading: None,
             pacer: Pacer::default(),
+            unsent: Unpublished::default(),
             ends: [pull.from; MOST_STRIPES],
             flight: (to.site != cx.me().site).then(Flight::default),
         };

@@ -45,16 +45,20 @@ impl Timing {
 pub struct Stages {
     pub own_sync: Timing,
     pub own_seal: Timing,
+    pub ship_wait: Timing,
+    pub ship_confirm: Timing,
     pub remote_age: Timing,
     pub remote_seal: Timing,
     pub remote_publish: Timing,
 }
 
 impl Stages {
-    pub fn named(&self) -> [(&'static str, &Timing); 5] {
+    pub fn named(&self) -> [(&'static str, &Timing); 7] {
         [
             ("own_sync", &self.own_sync),
             ("own_seal", &self.own_seal),
+            ("ship_wait", &self.ship_wait),
+            ("ship_confirm", &self.ship_confirm),
             ("remote_age", &self.remote_age),
             ("remote_seal", &self.remote_seal),
             ("remote_publish", &self.remote_publish),
@@ -72,7 +76,7 @@ impl Stages {
     }
 }
 
-/// How far a keeper had sealed its lane, and when, beyond what the site has published.
+/// How far a keeper had sealed its lane, and when, beyond what the site has published or a stream has shipped.
 #[derive(Default)]
 pub struct Unpublished(VecDeque<(Offset, Now)>);
 
