@@ -83,8 +83,11 @@ impl Context {
         let nodes = self.members().count() as u64;
         for site in self.cluster.topology.clone().sites.iter().filter(|site| site.id != self.me.site) {
             let even_share = self.cluster.topology.cap(self.me.site, site.id).map(|cap| cap / nodes.max(1));
-            let rations = rations.iter().filter(|ration| ration.to == site.id);
-            self.wan.link(site.id).set_rations(self.io.now, rations, even_share);
+            let (link, rations) =
+                (self.wan.link(site.id), rations.iter().filter(|ration| ration.to == site.id));
+            let is_alone = rations.clone().all(|ration| ration.from == Class::Urgent);
+            let own = rationing::making_way(site.id, 1, [link.reported()].iter()).filter(|_| is_alone);
+            link.set_rations(self.io.now, rations.chain(&own), even_share);
         }
     }
 

@@ -1,7 +1,8 @@
 //! The cutter's division of each link among the site's nodes.
 //!
 //! An operator's cap binds all classes. A link's own limit is unknown, and shows only when a class runs
-//! late. The link is then full, so its present use tells its size, and the classes below make way.
+//! late. The link is then full, so its present use tells its size, and the classes below make way. At a large site some
+//! node is always late for a reason of its own. So the site goes by that only if many are, and each node by its own.
 
 use plait_model::SiteId;
 use plait_protocol::wire::wan::{Class, Demand, Demands, Ration};
@@ -10,6 +11,8 @@ use super::context::Context;
 
 /// A full link is rationed as if it were this much larger, so that use can grow to its real size.
 const HEADROOM: f64 = 1.1;
+/// A link is full if the late nodes are one in so many of its users, or send that part of its traffic.
+const LATE_ONE_IN: u64 = 3;
 
 /// The highest level at which `total` is enough, if each `(wanted, weight)` gets what it wants up to
 /// the level times its weight. `Err` has what is left over when all can have what they want.
@@ -38,18 +41,39 @@ fn divide(to: SiteId, from: Class, total: u64, nodes: usize, demands: &[(Class, 
     }
 }
 
+fn classed<'a>(nodes: impl Iterator<Item = &'a [Demand; 4]>) -> Vec<(Class, Demand)> {
+    nodes.flat_map(|&demands| Class::ALL.into_iter().zip(demands)).collect()
+}
+
+fn is_full<'a>(nodes: impl Iterator<Item = &'a [Demand; 4]> + Clone) -> bool {
+    let used = |demands: &[Demand; 4]| demands.iter().map(|demand| demand.used).sum::<u64>();
+    let late = nodes.clone().filter(|demands| demands.iter().any(|demand| demand.late));
+    LATE_ONE_IN * late.clone().count() as u64 >= nodes.clone().filter(|it| used(it) > 0).count() as u64
+        || LATE_ONE_IN * late.map(used).sum::<u64>() >= nodes.map(used).sum()
+}
+
+/// For the classes below the first that is late at one of these nodes, of which a site has `members`.
+pub fn making_way<'a>(
+    to: SiteId,
+    members: usize,
+    nodes: impl Iterator<Item = &'a [Demand; 4]>,
+) -> Option<Ration> {
+    let demands = classed(nodes);
+    let late = demands.iter().filter(|(_, demand)| demand.late).map(|&(class, _)| class).min()?;
+    let below = Class::ALL.into_iter().find(|&class| class > late)?;
+    let used: f64 = demands.iter().map(|(_, demand)| demand.used as f64).sum();
+    Some(divide(to, below, (used * HEADROOM) as u64, members, &demands))
+}
+
 pub fn rations<'a>(cx: &Context, reports: impl Iterator<Item = &'a Demands> + Clone) -> Vec<Ration> {
-    let (mut rations, nodes) = (Vec::new(), cx.members().count());
+    let (mut rations, members) = (Vec::new(), cx.members().count());
     for to in cx.other_sites().map(|site| site.id) {
-        let each = reports.clone().filter_map(|demands| demands.get(&to));
-        let demands: Vec<_> = each.flat_map(|&demands| Class::ALL.into_iter().zip(demands)).collect();
+        let nodes = reports.clone().filter_map(|demands| demands.get(&to));
         if let Some(cap) = cx.topology().cap(cx.me().site, to) {
-            rations.push(divide(to, Class::Urgent, cap, nodes, &demands));
+            rations.push(divide(to, Class::Urgent, cap, members, &classed(nodes.clone())));
         }
-        let late = demands.iter().filter(|(_, demand)| demand.late).map(|&(class, _)| class).min();
-        if let Some(below) = late.and_then(|late| Class::ALL.into_iter().find(|&class| class > late)) {
-            let used: f64 = demands.iter().map(|(_, demand)| demand.used as f64).sum();
-            rations.push(divide(to, below, (used * HEADROOM) as u64, nodes, &demands));
+        if is_full(nodes.clone()) {
+            rations.extend(making_way(to, members, nodes));
         }
     }
     rations

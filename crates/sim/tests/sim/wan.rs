@@ -4,9 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{join, join_all};
 use plait_model::{NodeId, SiteId, codec};
 use plait_protocol::wire::peer::{Channel, Message};
+use plait_protocol::wire::round::ToVoter;
 use plait_sim::{Client, Effect, Shape, Sim, Trace, ms, node, noise};
 
 use super::{AGES, BRIEF, THREE, case, open};
@@ -197,6 +199,57 @@ fn a_bulk_lane_that_a_reader_watches_goes_first() {
             }
         })
         .await
+    });
+}
+
+/// Puts `size` bytes after each `gap`, without waiting for their acknowledgements.
+async fn stream(sim: &Sim, home: NodeId, size: usize, gap: Duration, time: Duration) {
+    let (client, end, data) = (open(sim, home).await, sim.now() + time, Bytes::from(noise(1, size)));
+    let mut queued = Vec::new();
+    while sim.now() < end {
+        let put = client.start(&format!("{home}/{}", queued.len()), Effect::Put(data.clone())).await;
+        queued.push(put.unwrap());
+        sim.sleep(gap).await;
+    }
+    join_all(queued.into_iter().map(async |put| put.acknowledged().await.unwrap())).await;
+}
+
+/// The bytes of the shared and of the bulk lanes that leave a node in a stretch of time.
+async fn shipped_by(sim: &Sim, sender: NodeId, after: Duration, time: Duration) -> [usize; 2] {
+    sim.sleep(after).await;
+    let bytes = Rc::new(RefCell::new([0; 2]));
+    let counted = bytes.clone();
+    let counting = sim.world().lose(move |from, _, message| {
+        if let (true, Message::Shipped { run, .. }) = (from == sender, message) {
+            counted.borrow_mut()[usize::from(run.lane.is_bulk())] += codec::size(run);
+        }
+        false
+    });
+    sim.sleep(time).await;
+    sim.world().heal([counting]);
+    bytes.take()
+}
+
+#[test]
+fn a_busy_writer_of_small_files_shares_the_lane_only_on_a_link_that_carries_it() {
+    for (shape, is_hog) in [(THREE, false), (CAPPED, true)] {
+        case(&[shape, THREE], async move |sim| {
+            let writer = stream(sim, node(0, 0), 40_000, ms(10), ms(3000));
+            let [shared, bulk] = join(writer, shipped_by(sim, node(0, 0), ms(2200), ms(800))).await.1;
+            assert_eq!((shared > 0, bulk > 0), (!is_hog, is_hog));
+        });
+    }
+}
+
+#[test]
+fn one_late_node_rations_no_other() {
+    case(&[Shape::of(8), THREE], async |sim| {
+        (0..3).for_each(|to| sim.world().crawl(node(0, 1), node(1, to), Channel::Prompt, ms(2000)));
+        sim.world().lose(|_, _, message| {
+            assert!(!matches!(message, Message::ToVoter(ToVoter::Poll(poll)) if !poll.rations.is_empty()));
+            false
+        });
+        join_all((0..8).map(|number| stream(sim, node(0, number), 1000, ms(100), ms(3000)))).await;
     });
 }
 

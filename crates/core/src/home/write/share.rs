@@ -1,10 +1,13 @@
 //! Each writer's fair share of a link that cannot keep up with this node.
 //!
 //! While the shared lane is behind, writers above the share move to the bulk lane, so that lighter ones
-//! stay fresh. They stay there for as long as they are heavy and any lane is behind.
+//! stay fresh. They stay there for as long as they are heavy and any lane is behind. While all keep up, what they carry
+//! shows how much a writer of small files can add without delaying anyone.
 
-use plait_protocol::Now;
+use std::time::Duration;
+
 use plait_protocol::wire::wan::Class;
+use plait_protocol::{Now, ms};
 
 use crate::state::context::Context;
 use crate::state::rationing;
@@ -18,6 +21,9 @@ const BEHIND: f64 = 0.5;
 /// or is this many seconds behind. From then on they leave until it has caught up.
 const OVERRUN: f64 = 1.75;
 const FAR_BEHIND: f64 = 4.0;
+
+/// An index that takes this long to get to an entry has no room for heavy writers in shared lanes.
+const BUSY_INDEX: Duration = ms(250);
 
 /// What a lane is offered is judged over this many seconds. Its backlog grows for as long as that takes.
 const LATELY: f64 = 0.5;
@@ -53,6 +59,8 @@ pub struct Share {
     /// In bytes a second; `None` while the links keep up.
     level: Option<f64>,
     crowded: bool,
+    /// The bytes a second that each link takes from this node, if all keep up and so does the index.
+    pub carried: f64,
 }
 
 impl Share {
@@ -60,7 +68,13 @@ impl Share {
     pub fn renewed<'a>(self, cx: &Context, writers: impl Iterator<Item = (&'a Usage, bool)> + Clone) -> Self {
         let behind =
             cx.wan().links().filter(|link| Class::ALL.into_iter().any(|class| link.is_behind(class, BEHIND)));
-        let Some(taken) = behind.map(|link| link.taken()).min() else { return Self::default() };
+        let Some(taken) = behind.map(|link| link.taken()).min() else {
+            let links = cx.other_sites().filter_map(|site| cx.wan().links.get(&site.id));
+            // A site that is out of reach takes nothing.
+            let carried = links.map(|link| link.taken()).filter(|&taken| taken > 0).min();
+            let carried = carried.filter(|_| cx.pressure().site(cx.now()) < BUSY_INDEX);
+            return Self { carried: carried.unwrap_or(0) as f64, ..Self::default() };
+        };
         let light: f64 =
             writers.clone().filter(|&(_, bulk)| !bulk).map(|(usage, _)| usage.lately(cx.now())).sum();
         let patience = if self.crowded || light > OVERRUN * taken as f64 { BEHIND } else { FAR_BEHIND };
@@ -68,6 +82,7 @@ impl Share {
         Self {
             level: rationing::level(taken, claims).ok().map(|level| level.max(LEAST_SHARE) as f64),
             crowded: cx.wan().links().any(|link| link.is_behind(Class::Light, patience)),
+            carried: 0.0,
         }
     }
 

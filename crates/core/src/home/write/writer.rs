@@ -2,6 +2,7 @@
 //!
 //! A log that writes faster than a modest allowance moves to the bulk lane before its bytes enter the
 //! shared one, so that on a thin link it delays only other heavy writers. It moves back when it calms down.
+//! The allowance for small writes grows with what the links are seen to carry.
 
 use std::time::Duration;
 
@@ -17,6 +18,9 @@ use crate::state::refusal::Refusal;
 /// What a log may put in the shared lane at once, and each second.
 const BURST: f64 = (384 << 10) as f64;
 const RATE: f64 = (2 << 20) as f64;
+/// Writes up to this size may come at this multiple of what the links carry, and up to this many bytes a second.
+const SMALL: usize = 65 << 10;
+const SMALL_RATE: (f64, f64) = (1.5, (32 << 20) as f64);
 /// A writer is taken to wait for each acknowledgement once this many operations have each come this soon after one.
 const EAGER_STREAK: u32 = 4;
 const PROMPT: Duration = ms(2);
@@ -84,10 +88,16 @@ impl Writer {
     pub fn wants_bulk(&mut self, now: Now, op: &Op, share: Share) -> bool {
         let bytes = op.stored_len() + 128 * op.edits.len();
         let earned = self.allowance + RATE * (now - std::mem::replace(&mut self.metered, now)).as_secs_f64();
-        self.allowance = (earned.min(BURST) - bytes as f64).max(-RATE);
+        let weight = match bytes <= SMALL {
+            true => RATE / (SMALL_RATE.0 * share.carried).clamp(RATE, SMALL_RATE.1),
+            false => 1.0,
+        };
+        self.allowance = (earned.min(BURST) - weight * bytes as f64).max(-RATE);
         let rate = self.usage.count(now, bytes);
-        let eased = earned >= 2.0 * BURST || (earned >= BURST && rate < RATE / 2.0);
-        let calm = eased && self.is_settled() && !self.log.mid_change;
+        let modest = if weight < 1.0 { 0.8 } else { 0.5 };
+        let eased = earned >= 2.0 * BURST || (earned >= BURST && weight * rate < RATE * modest);
+        // A busy writer is never settled, and waits for that once.
+        let calm = eased && (self.is_settled() || weight < 1.0) && !self.log.mid_change;
         self.allowance < 0.0 || share.is_heavy(rate, self.bulk) || op.more || (self.bulk && !calm)
     }
 
@@ -98,10 +108,10 @@ impl Writer {
         self.log.opening = Some(Deps { positions, whole: None });
     }
 
-    /// The operations that waited for the move. Its allowance starts again just in debt.
+    /// The operations that waited for the move. The allowance starts again as it was when they began to wait.
     pub fn take_moving(&mut self, now: Now) -> Vec<Op> {
         if !self.moving.is_empty() {
-            (self.allowance, self.metered) = (-1.0, now);
+            (self.allowance, self.metered) = (if self.bulk { BURST } else { -1.0 }, now);
         }
         std::mem::take(&mut self.moving)
     }

@@ -178,6 +178,10 @@ impl Link {
         })
     }
 
+    pub fn reported(&self) -> [Demand; 4] {
+        self.accounts.each_ref().map(|account| account.reported)
+    }
+
     /// The favoured classes may run a moment of `even_share` ahead, so they seldom wait for a round.
     pub fn set_rations<'a>(
         &mut self,
