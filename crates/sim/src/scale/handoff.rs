@@ -1,4 +1,4 @@
-//! The hand-off, with infinitely fast processors: writers, readers that watch, and nodes that stall.
+//! The hand-off: writers, readers that watch, and nodes that stall.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -132,6 +132,10 @@ impl Handoff {
             };
             self.sim.world().report_load(node, 0.2);
             self.sim.spawn(self.clone().discover(node.site, session, watch.expect("valid"), writes));
+            self.sim.world().change(node, |it| it.step = Duration::from_micros(self.plan.step));
+            if self.plan.starved.is_some_and(|one_in| self.sim.one_in(one_in.into())) {
+                self.sim.spawn(self.clone().starve(node));
+            }
             if self.plan.stalls > 0 {
                 self.sim.spawn(self.clone().stall(node));
             }
@@ -159,8 +163,16 @@ impl Handoff {
         let sim = &self.sim;
         loop {
             sim.sleep((ms(60_000) / self.plan.stalls).mul_f64(-sim.random(1e-9..1.0f64).ln())).await;
-            let time = ms(10).mul_f64(20f64.powf(sim.random(0.0..1.0)));
+            let time = ms(10).mul_f64((f64::from(self.plan.longest_stall) / 10.0).powf(sim.random(0.0..1.0)));
             sim.world().stall(node, time);
+        }
+    }
+
+    async fn starve(self, node: NodeId) {
+        loop {
+            let time = ms(self.sim.random(30..270));
+            self.sim.world().stall(node, time);
+            self.sim.sleep(time + ms(20)).await;
         }
     }
 

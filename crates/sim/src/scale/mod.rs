@@ -32,9 +32,18 @@ pub struct Plan {
     /// Run a reader on each node too, and time the hand-off. The oracle does not follow such a run
     #[arg(long)]
     watch: Option<Watching>,
-    /// How often a minute each node stands still, for 10 to 200 ms
+    /// How often a minute each node stands still, for 10 ms or more
     #[arg(long, default_value_t = 0, requires = "watch")]
     stalls: u32,
+    /// The longest of those stalls, in milliseconds
+    #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(10..=5000))]
+    longest_stall: u32,
+    /// One node in so many is starved: it stands still for 30 to 270 ms after each 20 ms that it runs
+    #[arg(long, requires = "watch", value_parser = value_parser!(u16).range(3..))]
+    starved: Option<u16>,
+    /// Microseconds for which a node is busy after each step
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..10_000))]
+    step: u64,
     /// Simulated seconds to measure
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u64).range(1..600))]
     seconds: u64,
