@@ -12,7 +12,7 @@ const IDLE_TICKS: f64 = 1000.0;
 /// No wait counts for more, so that one stall is soon forgotten.
 const LONGEST: Duration = ms(150);
 /// A node is swamped once something has waited this long for half of about this time.
-const SWAMPED: (Duration, Duration) = (ms(25), ms(750));
+const SWAMPED: (Duration, Duration) = (ms(10), ms(750));
 
 /// Mean squares, in seconds, because the longer waits are the ones that set a site's percentiles.
 #[derive(Default)]

@@ -50,6 +50,7 @@ pub fn step(cx: &Context, roster: &mut Roster, nodes: &[Strain], sheds: impl Fn(
                 from.is_well_above(to) && other.is_none_or(|other| cx.machine(other) != cx.machine(to.node))
             };
             if moving.len() < enough
+                && (duty.second || from.is_overloaded())
                 && !moving.contains(&duty.author)
                 && let Some(taker) = takers.iter().rposition(fits)
             {

@@ -14,6 +14,8 @@ use crate::state::context::Context;
 /// worth at full load, so a duty does not go back and forth.
 const STRAINED: u8 = 60;
 const GAP: u8 = 20;
+/// From this strain on it also sheds the lanes that it keeps. Each then pauses for some round trips between the sites.
+const OVERLOADED: u8 = 90;
 /// A node's delay may be this much over the usual, and mean nothing.
 const NEGLIGIBLE: Duration = ms(5);
 
@@ -35,6 +37,10 @@ pub struct Strain {
 impl Strain {
     pub fn is_well_above(&self, other: &Self) -> bool {
         self.percent >= STRAINED && self.percent >= other.percent.saturating_add(GAP)
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.percent >= OVERLOADED || self.is_in_trouble()
     }
 
     pub fn is_in_trouble(&self) -> bool {
