@@ -22,6 +22,8 @@ use crate::port::{Port, Signal};
 /// Each dial that times out doubles the limit for the next, up to the longest.
 const FIRST_DIAL: Duration = Duration::from_millis(500);
 const LONGEST_DIAL: Duration = Duration::from_secs(8);
+/// For this long after a session has left a node, its new one may not know of that node's trouble.
+const LEFT_FOR: Duration = Duration::from_secs(3);
 const MOST_NODES: usize = 64;
 
 pub fn host_name() -> String {
@@ -208,7 +210,8 @@ impl Link {
         let receiving = async {
             let next_tick = sleep(TICK);
             tokio::pin!(next_tick);
-            while !port.has_ended() && self.obey_signals() {
+            let began = Instant::now();
+            while !port.has_ended() && self.obey_signals(began) {
                 tokio::select! {
                     biased;
                     reply = input.next() => port.receive(reply?.ok_or(io::ErrorKind::UnexpectedEof)?),
@@ -229,10 +232,13 @@ impl Link {
         }
     }
 
-    /// Whether to stay with the present node.
-    fn obey_signals(&mut self) -> bool {
+    /// Whether to stay with the node that it has had `since` then.
+    fn obey_signals(&mut self, since: Instant) -> bool {
         for signal in self.port.take_signals() {
             let Signal::Nodes { nodes, nearer } = signal else { return false };
+            if since.elapsed() > LEFT_FOR {
+                self.left.clear();
+            }
             for address in nodes.into_iter().rev().filter(|address| !self.left.contains(address)) {
                 self.nodes.retain(|known| *known != address);
                 self.nodes.push_front(address);

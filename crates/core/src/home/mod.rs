@@ -133,6 +133,7 @@ impl Home {
     pub fn disconnected(&mut self, conn: ConnId) {
         self.clients.remove(&conn);
         self.openings.forget(conn);
+        self.referrals.forget(conn);
         self.writes.forget(conn);
         self.locks.forget(conn);
         self.bereaved.forget(conn);
@@ -158,6 +159,7 @@ impl Home {
             (Request::Hello(Hello { key, container, machine, opening }), None) => {
                 client.session = Some((key.id(), container));
                 client.ticket = opening.then(|| voter.draw_ticket(cx));
+                self.referrals.greeted(cx, conn, &machine);
                 self.openings.begin(cx, voter, conn, machine, client.ticket);
             }
             (Request::Write(op), Some(_)) => self.submit(cx, conn, Turn::Write(op)),

@@ -39,13 +39,16 @@ fn tell_time(cx: &mut Context, caller: Caller, answer: Answer) {
     cx.finish(caller, result);
 }
 
+/// Whether the member is on the `machine` that a session has named.
+pub fn is_on(member: &Member, machine: &str) -> bool {
+    member.machine == machine || member.address.rsplit_once(':').is_some_and(|(host, _)| host == machine)
+}
+
 fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, answer: Answer) {
     let start = cx.random() as usize;
     let up = cx.ring(start).filter(|&(node, _)| node != cx.me() && cx.directory().is_up(node));
     let others = up.clone().map(|(_, member)| member);
-    let beside = |member: &&Member| {
-        member.machine == machine || member.address.rsplit_once(':').is_some_and(|(host, _)| host == machine)
-    };
+    let beside = |member: &&Member| is_on(member, machine);
     let is_beside = cx.topology().member(cx.me()).is_some_and(|me| beside(&me));
     let apart = others.clone().find(|member| is_beside && !beside(member));
     let nearer = up

@@ -179,6 +179,49 @@ fn a_throttled_machine_holds_up_writers_only_briefly() {
 }
 
 #[test]
+fn so_does_one_that_loses_its_processor_in_short_slices() {
+    case(&[Shape::of(8), THREE], async |sim| {
+        let (last, moved) = last_slow_write(sim, throttle(sim, ms(35), ms(42), 95), ms(25), ms(4000)).await;
+        assert!(last < ms(2500), "{last:?}");
+        assert_eq!(moved, [4; 6]);
+    });
+}
+
+/// The numbers of the nodes that a writer beside node 4 is at, in turn.
+async fn journey(sim: &Sim, fault: impl Future, time: Duration) -> Vec<u16> {
+    let client = open(sim, node(0, 4)).await;
+    client.locate();
+    join(write_for(sim, &client, time), fault).await.0.into_iter().map(|node| node.number).collect()
+}
+
+#[test]
+fn a_writer_comes_home_once_its_machine_has_recovered() {
+    case(&[SIX], async |sim| {
+        let starved = journey(sim, throttle(sim, ms(70), ms(100), 30), ms(16_000)).await;
+        let dead = async {
+            sim.world().end_process(node(0, 4), Crash::Kill);
+            sim.sleep(ms(1000)).await;
+            sim.world().start(node(0, 4));
+        };
+        let dead = journey(sim, dead, ms(9000)).await;
+        assert!(matches!((&starved[..], &dead[..]), ([4, _, 4], [_, 4])), "{starved:?}, {dead:?}");
+    });
+}
+
+#[test]
+fn it_stays_away_for_longer_from_one_that_relapses() {
+    case(&[SIX], async |sim| {
+        let faults = async {
+            throttle(sim, ms(70), ms(100), 30).await;
+            sim.sleep(ms(13_000)).await;
+            throttle(sim, ms(70), ms(100), 30).await;
+        };
+        let homes = journey(sim, faults, ms(36_000)).await;
+        assert!(matches!(homes[..], [4, _, 4, _]), "{homes:?}");
+    });
+}
+
+#[test]
 fn writers_stay_through_short_stalls() {
     case(&[Shape::of(8), THREE], async |sim| {
         let faults = async {

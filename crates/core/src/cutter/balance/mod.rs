@@ -29,6 +29,11 @@ const RECOVERY: Duration = ms(800);
 /// and then one more for each in this time. A node that is slow or short of space can always shed.
 const MOVES: (f64, Duration) = (3.0, ms(600_000));
 
+/// A node without writers may only seem sound. So each time that it loses them again, they stay away this much longer.
+const RELAPSE: Duration = ms(30_000);
+/// That is forgotten once it has kept them for this long.
+const RELAPSES_LAST: Duration = ms(120_000);
+
 /// How long trouble must last to count as lasting. By then a node has shed its usual five copies.
 fn patience(cx: &Context) -> Duration {
     (5 * EVERY).min(cx.repair_after())
@@ -48,8 +53,15 @@ impl Spells {
     }
 }
 
+/// Until when a node is shunned, and how long it stays so after its trouble.
+struct Shunning {
+    until: Now,
+    hold: Duration,
+}
+
 #[derive(Default)]
 pub struct Balancer {
+    shunned: BTreeMap<NodeId, Shunning>,
     steps: Every,
     replicas: Replicas,
     slow: Spells,
@@ -75,8 +87,8 @@ impl Balancer {
         }
         let may_move = self.moves < MOVES.0 * nodes.len().max(10) as f64;
         let sheds = |it: &Strain| match it.is_swamped && !self.swamped.0.contains_key(&it.node) {
-            true if may_move => usize::MAX,
-            _ => usize::from(is_due && (may_move || it.is_in_trouble())),
+            true => usize::MAX,
+            false => usize::from(is_due && (may_move || it.is_in_trouble())),
         };
         if nodes.iter().any(|it| sheds(it) > 0) {
             self.moves += copies::step(cx, roster, &nodes, sheds) as f64;
@@ -85,7 +97,16 @@ impl Balancer {
         for node in cx.members() {
             let is_shunned = self.slow.has_lasted(cx.now(), node, patience(cx))
                 || self.swamped.has_lasted(cx.now(), node, RECOVERY);
-            roster.set_shunned(node, is_shunned);
+            let was_shunned = roster.listing(node).is_some_and(|listing| listing.shunned);
+            if is_shunned {
+                let more = if was_shunned { Duration::ZERO } else { RELAPSE };
+                let hold = self.shunned.get(&node).map_or(Duration::ZERO, |last| last.hold + more);
+                self.shunned.insert(node, Shunning { until: cx.now() + hold, hold });
+            }
+            if self.shunned.get(&node).is_some_and(|it| cx.now() <= it.until) != was_shunned {
+                roster.set_shunned(node, !was_shunned);
+            }
         }
+        self.shunned.retain(|_, it| cx.now() < it.until + RELAPSES_LAST);
     }
 }
