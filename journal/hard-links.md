@@ -42,6 +42,21 @@ Appending the missing pieces would double them instead.
 
 A name is overwritten only if it has had fewer writes, and is also younger, or unchanged at its path, or has no block of its own. Otherwise it gets a branch number, which makes it another file, and the mount logs that.
 
+The names that 0.9.0 linked have no history, and may have parted. Their bytes are compared once, at the first change.
+
+### Cost
+
+Milliseconds a call, over 200 files, in three alternating runs on a loaded machine. The old program was a release build and the new a debug build, so these only rule out a large cost.
+
+| Call | 0.9.0 | Now |
+| --- | --- | --- |
+| `link` | 4.1 to 8.3 | 5.7 to 8.3 |
+| `link` of one file, 200 times | 6.6 to 8.8 | 5.3 to 6.9 |
+| `unlink` of one of two names | 3.3 to 3.7 | 2.6 to 3.4 |
+| First `stat` of both names, in another mount | 1.0 to 1.4 | 1.9 to 2.6 |
+| Open, append and close there | 7.6 to 9.8 | 9.3 to 11.6 |
+| `rename` of a name | 4.4 to 6.6 | 7.1 to 8.0 |
+
 ### Rewrites
 
 `O_TRUNC` is a record by path, and later writes name its key. Sent to a link's other names, it overwrote a file that another site had put there. As a truncation through the open file it let two writers mix.
