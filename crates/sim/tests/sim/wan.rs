@@ -211,7 +211,9 @@ async fn stream(sim: &Sim, home: NodeId, size: usize, gap: Duration, time: Durat
         queued.push(put.unwrap());
         sim.sleep(gap).await;
     }
-    join_all(queued.into_iter().map(async |put| put.acknowledged().await.unwrap())).await;
+    for put in queued {
+        put.acknowledged().await.unwrap();
+    }
 }
 
 /// The bytes of the shared and of the bulk lanes that leave a node in a stretch of time.
