@@ -7,6 +7,7 @@
 Calls block, release the GIL, can be interrupted, and are safe from several threads and after a fork.
 """
 
+from ._history import Change, Conflict, Restored
 from ._native import VERSION as __version__
 from ._native import Follower
 from ._reading import View
@@ -41,8 +42,10 @@ from .errors import (
 
 __all__ = [
     "ArgumentTypeError",
+    "Change",
     "ClosedError",
     "ConfigError",
+    "Conflict",
     "DeniedError",
     "EndedNoSpaceError",
     "Error",
@@ -63,6 +66,7 @@ __all__ = [
     "NotEmptyError",
     "NotFoundError",
     "QuotaError",
+    "Restored",
     "Session",
     "Snapshot",
     "StaleError",

@@ -113,6 +113,23 @@ class Lost:
     @staticmethod
     def dismiss(connection: Connection, all: builtins.list[Lost | str]) -> None: ...
 
+_Change: TypeAlias = tuple[bytes, int, str | None, str, str, bool, int]
+
+@final
+class History:
+    @staticmethod
+    def name_at(connection: Connection, when: int | str, side: str | None) -> str: ...
+    @staticmethod
+    def changes(connection: Connection, path: bytes) -> list[_Change]: ...
+    @staticmethod
+    def last_change(connection: Connection, path: bytes) -> _Change | None: ...
+    @staticmethod
+    def conflicts(connection: Connection) -> list[list[_Change]]: ...
+    @staticmethod
+    def restore(
+        connection: Connection, past: Connection, path: bytes, overwrite: bool
+    ) -> tuple[int, int]: ...
+
 @final
 class Connection:
     def __new__(

@@ -10,6 +10,7 @@ from typing import Any, Self
 
 from . import _args, _native
 from ._args import Data, Path
+from ._history import Historical
 from ._intent import Intent
 from ._link import Link
 from ._native import Follower
@@ -51,7 +52,7 @@ def _which(write: LostWrite | str) -> _native.Lost | str:
     return write._found if isinstance(write, LostWrite) else _args.text("id", write)
 
 
-class Session(Reading):
+class Session(Reading, Historical):
     """One writer with its own log, and one reader whose views only go forward. `connect` makes one.
 
     Each write is atomic, and returns once it is on disk on two machines at this site. One that raises
@@ -253,6 +254,10 @@ class Session(Reading):
     def delete_snapshot(self, name: str) -> None:
         """Raises FileNotFoundError if there is no such snapshot."""
         self._link.connection().delete_snapshot(_args.text("name", name))
+
+    def _open_beside(self, container: str) -> Self:
+        config, _, timeout, _ = self._link._opening
+        return type(self)(config, container, timeout)
 
     def lost(self) -> builtins.list[LostWrite]:
         """The container's writes that are stored and do not show, and the files that were not saved."""

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::{OsStringValueParser, TypedValueParser, ValueParser, ValueParserFactory};
-use plait_client::{Options, Path, Reader, Session, Token, View};
+use plait_client::{Moment, Options, Path, Reader, Session, Token, View};
 use plait_model::Container;
 pub use plait_model::access::ANY_CONTAINER;
 use plait_model::path::NameError;
@@ -146,19 +146,40 @@ pub async fn connect(config: &ClientConfig, container: &str, timeout: Duration) 
     Ok(Session::connect_with(config, container, options(timeout)).await?)
 }
 
+// Reading the past.
+#[derive(clap::Args)]
+pub struct When {
+    /// Read the state as of this time: RFC 3339, or such as "2h ago"
+    #[arg(long, value_name = "TIME")]
+    pub at: Option<Moment>,
+    /// Give each file as this site saw it, when it last changed the file before that time
+    #[arg(long, value_name = "SITE", requires = "at")]
+    side: Option<String>,
+}
+
+impl When {
+    pub fn of(&self, name: &ContainerAt) -> Result<ContainerAt> {
+        let Some(at) = self.at.clone() else { return Ok(name.clone()) };
+        anyhow::ensure!(name.snapshot.is_none(), "give a snapshot or a time, not both");
+        Ok(Moment { side: self.side.clone().or(at.side), ..at }.of(&name.container))
+    }
+}
+
 // The options of every command that reads.
 #[derive(clap::Args)]
 pub struct Reading {
     /// Read at this cut, which `plait cut` printed at any site
-    #[arg(long, value_name = "CUT")]
+    #[arg(long, value_name = "CUT", conflicts_with = "at")]
     cut: Option<View>,
+    #[command(flatten)]
+    when: When,
     #[command(flatten)]
     opening: Opening,
 }
 
 impl Reading {
     pub async fn open(self, config: &ClientConfig, container: &ContainerAt) -> Result<Reader> {
-        self.opening.view(&self.opening.open(config, container).await?, self.cut).await
+        self.opening.view(&self.opening.open(config, self.when.of(container)?).await?, self.cut).await
     }
 }
 

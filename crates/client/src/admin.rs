@@ -28,12 +28,20 @@ impl Session {
         }
     }
 
-    /// The status with the void writes and unsaved files, which only the index knows. It does not wait for a site that is in trouble.
+    /// The status with the void writes, unsaved files and conflicts, which only the index knows.
+    /// It does not wait for a site that is in trouble.
     pub async fn full_status(&self) -> Result<Status> {
         const PATIENCE: Duration = Duration::from_secs(1);
         let mut status = self.status().await?;
         if status.publishing && status.waiting.is_none() {
-            let answer = self.port().call(Call::Read { at: At::Latest, read: Read::Voided }, PATIENCE).await;
+            let ask = |read| self.port().call(Call::Read { at: At::Latest, read }, PATIENCE);
+            let (answer, counts) = futures::join!(ask(Read::Voided), ask(Read::ConflictCounts));
+            if let Ok(Value::ConflictCounts(counts)) = counts.map(|response| response.value) {
+                status.conflicts = Some(counts.iter().map(|(_, count)| count).sum());
+                for (container, count) in counts {
+                    *status.conflicts_in.entry(container.to_string()).or_default() += count;
+                }
+            }
             if let Ok(Value::Voided(files)) = answer.map(|response| response.value) {
                 let (mut unsaved, voided): (Vec<_>, _) =
                     files.into_iter().partition(|file| file.container.starts_with(UNSAVED));

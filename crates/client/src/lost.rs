@@ -118,13 +118,8 @@ impl LostWrites {
                 (unsaved.map_or(record.clone(), |(path, _)| path), (position.lane, position.log));
             writes.push(LostWrite { id, path, user: None, time, why, form, size, log, record, group });
         }
-        let mut users: BTreeMap<_, _> = writes.iter().map(|write| (write.log, None)).collect();
-        for logs in users.keys().copied().collect::<Vec<_>>().chunks(LostQuery::LOGS) {
-            match ask(&self.reader, &self.view, LostQuery::Authors(logs.into())).await? {
-                Value::Authors(names) => users.extend(logs.iter().copied().zip(names)),
-                _ => return Err(unexpected()),
-            }
-        }
+        let logs: Vec<_> = writes.iter().map(|write| write.log).collect();
+        let users = self.reader.authors(logs.into_iter()).await?;
         writes.iter_mut().for_each(|write| write.user.clone_from(&users[&write.log]));
         Ok(writes)
     }

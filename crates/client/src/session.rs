@@ -65,7 +65,7 @@ impl Drop for Inner {
 impl Session {
     /// Opens a session at the site that `config` names. It runs on the current Tokio runtime.
     ///
-    /// With `CONTAINER@NAME` it reads that snapshot, and cannot write.
+    /// With `CONTAINER@NAME` it reads that snapshot, and cannot write. Likewise for [a time](crate::Moment::of).
     pub async fn connect(config: &ClientConfig, container: &str) -> Result<Self> {
         Self::connect_with(config, container, Options::default()).await
     }
@@ -90,7 +90,9 @@ impl Session {
         if let Some((token, timeout)) = after {
             session.wait_while_arriving(&token, timeout, report).await?;
         }
-        if let Some(name) = snapshot {
+        if let Some(moment) = snapshot.as_ref().and_then(|name| name.strip_prefix('@')) {
+            session.go_back(&moment.parse().map_err(Error::Invalid)?).await?;
+        } else if let Some(name) = snapshot {
             let view = session.snapshot_view(&name).await?;
             session.0.snapshot.get_or_init(|| (name, view));
         }

@@ -78,7 +78,8 @@ impl Session {
 
     pub(crate) fn check_writable(&self) -> Result<()> {
         self.0.snapshot.get().map_or(Ok(()), |(name, _)| {
-            Err(Error::Denied(format!("{} is a snapshot, which is read-only", self.describe(name))))
+            let what = if name.starts_with('@') { "the past" } else { "a snapshot" };
+            Err(Error::Denied(format!("{} is {what}, which is read-only", self.describe(name))))
         })
     }
 

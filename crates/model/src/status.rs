@@ -3,6 +3,7 @@
 pub mod inventory;
 mod witness;
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,9 @@ pub struct Status {
     pub voided: Option<Vec<Voided>>,
     /// Likewise, the files that a client could not save, and whose bytes it has kept.
     pub unsaved: Option<Vec<Voided>>,
+    /// Likewise, how many paths have a conflict between sites: in all, and in each container.
+    pub conflicts: Option<u64>,
+    pub conflicts_in: BTreeMap<String, u64>,
     /// Bytes written at this site that no other site is known to have.
     pub unflushed_bytes: u64,
     /// Bytes with fewer copies on this site's live, active nodes than it should keep.
@@ -217,6 +221,12 @@ pub struct FloorStatus {
     /// Bytes that are older than the window, and that the floor has yet to pass.
     pub overdue_bytes: u64,
     pub held_by: Vec<FloorHold>,
+    /// The length of history, where a container has none of its own.
+    pub history_s: f64,
+    /// Every container can be read as of this time or later, in RFC 3339. `None` if no history has been given up yet.
+    pub history_since: Option<String>,
+    /// About what history takes on the site's disks together.
+    pub history_bytes: u64,
     /// The site knows what it has published: it is not [`Status::waiting`], and has not just started.
     pub sure: bool,
     /// The site lacks records that come before the floor, as a new one can, and serves no reads until it has them.

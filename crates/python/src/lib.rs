@@ -5,6 +5,7 @@ mod blocking;
 mod connection;
 mod contents;
 mod errors;
+mod history;
 mod holding;
 mod items;
 mod lost;
@@ -45,6 +46,8 @@ fn check_local_links(py: Python<'_>, path: PathBuf) -> PyResult<()> {
 mod _native {
     #[pymodule_export]
     use super::connection::{Config, Connection, Past};
+    #[pymodule_export]
+    use super::history::History;
     #[pymodule_export]
     use super::holding::{Hold, hold};
     #[pymodule_export]

@@ -148,15 +148,7 @@ impl<'a> Merge<'a> {
             progress.settle(outcome.map_err(Into::into))?;
         }
         let dir_times = std::mem::take(&mut *self.dir_times.lock().expect("no holder panics"));
-        for page in dir_times.chunks(limits::PAGE) {
-            let mut queued = Vec::with_capacity(page.len());
-            for (path, mtime) in page {
-                let change = Change::SetAttrs { mode: None, mtime: *mtime, meta: Default::default() };
-                queued.push(self.session.start_change(path, change).await?);
-            }
-            futures::future::try_join_all(queued).await?;
-        }
-        Ok(())
+        set_mtimes(self.session, &dir_times).await
     }
 
     /// A new place takes no look-up.
@@ -185,4 +177,16 @@ impl<'a> Merge<'a> {
     pub async fn admit_one(&self, path: &Path, attrs: Attrs) -> Result<Admitted> {
         self.admit(vec![(path.clone(), attrs)]).await?.remove(0)
     }
+}
+
+pub async fn set_mtimes(session: &Session, dir_times: &[(Path, Option<i64>)]) -> Result<()> {
+    for page in dir_times.chunks(limits::PAGE) {
+        let mut queued = Vec::with_capacity(page.len());
+        for (path, mtime) in page {
+            let change = Change::SetAttrs { mode: None, mtime: *mtime, meta: Default::default() };
+            queued.push(session.start_change(path, change).await?);
+        }
+        futures::future::try_join_all(queued).await?;
+    }
+    Ok(())
 }

@@ -1,4 +1,3 @@
-# xfail
 """A user who may only read one small container keeps a view of it open. Another user writes 64 MiB to another
 container and deletes it. That room must come back within 150 s, with a retention window of 2 s. The view may
 expire or stay. With `control` the view is closed."""

@@ -14,7 +14,7 @@ use plait_transfer::{Compare, Options};
 
 use super::read::find;
 use crate::interrupt;
-use crate::remote::{self, Remote, SCHEME, Writing};
+use crate::remote::{self, Remote, SCHEME, When, Writing};
 use crate::show::with_progress;
 
 #[derive(clap::Args)]
@@ -38,8 +38,10 @@ pub struct Command {
     #[arg(value_parser = place())]
     dst: Place,
     /// Copy from this cut, which `plait cut` printed at any site
-    #[arg(long, value_name = "CUT")]
+    #[arg(long, value_name = "CUT", conflicts_with = "at")]
     cut: Option<View>,
+    #[command(flatten)]
+    when: When,
     #[command(flatten)]
     writing: Writing,
 }
@@ -58,7 +60,10 @@ fn place() -> impl TypedValueParser<Value = Place> {
 }
 
 impl Command {
-    pub async fn run(self, config: &ClientConfig) -> Result<()> {
+    pub async fn run(mut self, config: &ClientConfig) -> Result<()> {
+        if let Place::Remote(from) = &mut self.src {
+            from.container = self.when.of(&from.container)?;
+        }
         match (&self.src, &self.dst) {
             (Place::Local(from), Place::Remote(to)) => self.upload(config, from, to).await,
             (Place::Remote(from), Place::Local(to)) => self.download(config, from, to).await,
@@ -80,6 +85,7 @@ impl Command {
 
     async fn upload(&self, config: &ClientConfig, from: &std::path::Path, to: &Remote) -> Result<()> {
         ensure!(self.cut.is_none(), "--cut applies to a remote source");
+        ensure!(self.when.at.is_none(), "--at applies to a remote source");
         let is_dir = from.metadata().with_context(|| format!("cannot read {from:?}"))?.is_dir();
         ensure!(self.recursive || !is_dir, "{from:?} is a directory; use cp -r");
         let name = from.file_name().filter(|_| !is_dir).map(OsStr::as_bytes);

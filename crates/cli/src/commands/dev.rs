@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use clap::Args;
 use plait_dev::{Cluster, Options, wan};
+use plait_net::config::parse_history;
+use plait_net::deploy::Settings;
 
 use super::deploy::Tuning;
 use crate::Context;
@@ -74,6 +76,9 @@ pub struct Up {
     /// Relay the traffic inside sites too, so that single nodes can be cut off
     #[arg(long)]
     node_links: bool,
+    /// How long replaced and deleted versions stay beyond the window; 0 for none [default: --retention, or else 1day]
+    #[arg(long, value_name = "TIME", value_parser = parse_history)]
+    history: Option<std::time::Duration>,
     #[command(flatten)]
     tuning: Tuning,
 }
@@ -133,7 +138,7 @@ impl Up {
             nodes: self.nodes.unwrap_or(usual.nodes),
             rtt_ms: self.rtt,
             node_links: self.node_links,
-            settings: self.tuning.into(),
+            settings: Settings { history: self.history, ..self.tuning.into() },
         };
         Cluster::create(&self.dir, &options, context.program.clone())
     }
@@ -156,7 +161,7 @@ impl Up {
         if self.mbit.is_some() {
             cluster.set_cap(self.cap())?;
         }
-        cluster.tune_nodes(&self.tuning.into())?;
+        cluster.tune_nodes(&Settings { history: self.history, ..self.tuning.into() })?;
         Ok(cluster)
     }
 

@@ -9,6 +9,7 @@ mod deploy;
 mod dev;
 mod flush;
 mod follow;
+mod history;
 mod lost;
 mod mount;
 mod node;
@@ -41,6 +42,8 @@ pub enum Command {
     /// Name states of a container, which stay readable until they are deleted
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    #[command(flatten)]
+    History(history::Command),
     /// List the writes that are stored and do not show, copy one out, or dismiss them
     Lost(lost::Command),
     /// Show a container's quota, and how much of it is used
@@ -74,6 +77,7 @@ impl Command {
             Self::Flush(command) => block_on(command.run(&context.client_config()?))?,
             Self::Read(command) => block_on(command.run(&context.client_config()?))?,
             Self::Follow(command) => block_on(command.run(&context.client_config()?))?,
+            Self::History(command) => block_on(command.run(&context.client_config()?))?,
             Self::Lost(command) => block_on(command.run(&context.client_config()?))?,
             Self::Quota(command) => block_on(command.run(&context.client_config()?))?,
             Self::Status(command) => block_on(command.run(&context.client_config()?))?,

@@ -22,7 +22,7 @@ use rustix::process::{Rlimit, Signal};
 use self::job::{Job, killed_by};
 use self::token_file::TokenFile;
 pub use self::token_file::clear_named_token_file;
-use crate::remote::{block_on_threads, parse_time};
+use crate::remote::{When, block_on_threads, parse_time};
 use crate::show::report_arrival;
 use crate::{Context, interrupt};
 
@@ -75,6 +75,8 @@ pub struct Mounting {
     /// Do not wait for files that other mounts have just closed, nor let them wait for this one's
     #[arg(long)]
     no_close_to_open: bool,
+    #[command(flatten)]
+    when: When,
     /// Refuse all changes
     #[arg(long)]
     read_only: bool,
@@ -116,7 +118,8 @@ impl Mounting {
             read_only,
             allow_other,
         };
-        Ok(Mount::new(config, &self.container, &self.dir, options).await?)
+        let container = self.when.of(&self.container.parse()?)?.to_string();
+        Ok(Mount::new(config, &container, &self.dir, options).await?)
     }
 
     /// Waits until nothing can write any more that would be lost by unmounting.

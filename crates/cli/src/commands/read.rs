@@ -4,7 +4,7 @@ use std::io::{BufWriter, Write, stdout};
 
 use anyhow::{Result, bail};
 use futures::TryStreamExt;
-use plait_client::{Download, Error, Kind, Last, Path, Reader, Stat};
+use plait_client::{Changed, Download, Error, Kind, Last, Path, Reader, Stat};
 use plait_net::config::ClientConfig;
 
 use crate::remote::{Reading, Remote};
@@ -78,7 +78,14 @@ impl Command {
                 let view = reading.open(config, &remote.container).await?;
                 let mut stat = find(&view, &remote, Last::Keep).await?;
                 view.add_entry_times(std::slice::from_mut(&mut stat)).await?;
-                if json { show::line(show::stat_json(&stat)) } else { describe(&view, &stat).await }
+                let last = view.last_change(&stat).await?;
+                if !json {
+                    return describe(&view, &stat, last).await;
+                }
+                let (mut value, (user, site)) =
+                    (show::stat_json(&stat), last.map(|it| (it.user, it.site)).unzip());
+                (value["user"], value["site"]) = (user.flatten().into(), site.into());
+                show::line(value)
             }
         }
     }
@@ -163,7 +170,7 @@ fn mtime(stat: &Stat) -> String {
     if stat.last.is_none() && stat.mtime == 0 { "-".into() } else { show::time(stat.mtime) }
 }
 
-async fn describe(view: &Reader, stat: &Stat) -> Result<()> {
+async fn describe(view: &Reader, stat: &Stat, last: Option<Changed>) -> Result<()> {
     show::line(format_args!(
         "path:   {}\nkind:   {}\nsize:   {}\nmode:   {:04o}\nmtime:  {}",
         Escaped(stat.path.as_bytes()),
@@ -172,6 +179,12 @@ async fn describe(view: &Reader, stat: &Stat) -> Result<()> {
         stat.mode,
         mtime(stat),
     ))?;
+    if let Some(Changed { user, site, .. }) = last {
+        show::line(format_args!(
+            "user:   {}\nsite:   {site}",
+            Escaped(user.as_deref().unwrap_or("-").as_bytes())
+        ))?;
+    }
     if stat.kind == Kind::Symlink {
         let target = view.read_link(&stat.path).await?;
         show::line(format_args!("target: {}", Escaped(&target)))?;

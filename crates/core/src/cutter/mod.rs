@@ -35,6 +35,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use plait_model::history::seen::Seen;
 use plait_model::status::{FloorStatus, Status};
 use plait_model::{Cut, CutName, LaneId, NodeId, Position};
 use plait_protocol::wire::access::Notice;
@@ -81,6 +82,7 @@ enum Phase {
 }
 
 pub struct Cutter {
+    seen: Seen,
     pub since: Now,
     pub precedence: Precedence,
     /// The round under way, or the last.
@@ -164,6 +166,7 @@ impl Cutter {
             stragglers: Stragglers::default(),
             outlook: None,
             surveyor: Surveyor::new(cx),
+            seen: cx.floor().seen.clone(),
             checks: Checks::new(cx),
             hollow: true,
             late: Late::default(),
@@ -481,6 +484,7 @@ impl Cutter {
         let (waiting, admitting) = (self.catch_up.waiting.is_some(), self.tickets.are_admitting());
         let is_unheard = |&node: &NodeId| self.roster.presence(node) != Presence::Up;
         let poll = Poll {
+            seen: self.seen.clone(),
             round: self.round,
             quorate: self.quorate,
             precedence: self.precedence,
@@ -623,6 +627,8 @@ impl Cutter {
                 || is_shown_elsewhere()
         });
         let is_barred = |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
+        cx.topology().sites.iter().for_each(|site| self.seen.extend_to(site.id, base.time));
+        offers.iter().for_each(|(offer, _)| self.seen.note(offer.lane, offer.time));
         let mut cut = closure::extend(&base, &offers, &cx.topology().lost, &bar, is_barred);
         // What follows a declaration sorts after it, also if its time is another site's. No typo uses up the clock.
         let declared = cx.topology().lost.iter().map(|lost| lost.time).max().unwrap_or(0);

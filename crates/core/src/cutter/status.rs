@@ -153,6 +153,8 @@ pub fn describe(
     Status {
         voided: None,
         unsaved: None,
+        conflicts: None,
+        conflicts_in: Default::default(),
         site: cx.site().name.clone(),
         cutter: cx.topology().node_name(cx.me()),
         topology_version: cx.topology().version,

@@ -10,13 +10,14 @@
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 
+use plait_model::access::Right;
 use plait_model::history::Leased;
 use plait_model::retained::Claim;
 use plait_model::{Container, Cut};
 use plait_protocol::Now;
 
 use crate::state::context::Context;
-use crate::state::io::ConnId;
+use crate::state::io::{ConnId, Principal};
 
 /// Whose a lease is.
 pub struct Holder {
@@ -26,6 +27,11 @@ pub struct Holder {
 }
 
 impl Holder {
+    pub fn new(principal: &Principal, container: &Container) -> Self {
+        let is_reader = principal.credential.terms.right(container) != Some(Right::Write);
+        Self { name: principal.name.clone(), reads: is_reader.then(|| container.clone()) }
+    }
+
     pub fn is_reader(&self) -> bool {
         self.reads.is_some()
     }
@@ -54,8 +60,7 @@ pub struct Leases {
 }
 
 impl Leases {
-    pub fn renew(&mut self, cx: &Context, conn: ConnId, name: String, mut claim: Claim, age: Duration) {
-        let holder = Holder { name, reads: None };
+    pub fn renew(&mut self, cx: &Context, conn: ConnId, holder: Holder, mut claim: Claim, age: Duration) {
         if claim.is_empty() {
             self.sessions.remove(&conn);
             return;
@@ -93,8 +98,7 @@ impl Leases {
     }
 
     /// The node's oldest read is slow. Its view stays for a while after the last such call.
-    pub fn cover_read(&mut self, cx: &Context, name: &str, cut: &Arc<Cut>) {
-        let holder = Holder { name: name.into(), reads: None };
+    pub fn cover_read(&mut self, cx: &Context, holder: Holder, cut: &Arc<Cut>) {
         let (renewed, ends) = (cx.now(), cx.now() + cx.floor().lease_term() / 4);
         self.reads.pop_if(|last| {
             last.holder.reads == holder.reads

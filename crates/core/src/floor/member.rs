@@ -50,6 +50,7 @@ impl Member {
             (floor.latest, floor.revision) = (None, None);
             floor.saving.iter_mut().for_each(|(_, revision)| *revision = None);
         }
+        floor.seen.clone_from(&poll.seen);
         let has_it = floor.latest.as_ref().map_or(0, |it| it.id) >= poll.revision;
         (floor.is_current, floor.is_awaited) = (has_it && is_caught_up, poll.awaits_sweeps);
         if !has_it && self.asking.due(cx.now(), cx.pace().heartbeat) {
@@ -134,6 +135,7 @@ impl Member {
             count: self.count.clone(),
             history: HistoryWish {
                 length: cx.floor().history,
+                bytes: cx.disk().thinning.archive.bytes(),
                 reach: cx.disk().thinning.archive.reach(cx.disk().space(), cx.disk().is_full()),
                 leased: leases.of_readers(&survey.goal),
             },

@@ -17,5 +17,5 @@ mod leases;
 mod member;
 
 pub use borrowers::Borrowers;
-pub use leases::Leases;
+pub use leases::{Holder, Leases};
 pub use member::Member;

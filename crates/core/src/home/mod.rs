@@ -12,6 +12,7 @@ mod write;
 
 use std::collections::BTreeMap;
 
+use plait_model::access::Right;
 use plait_model::{Container, LaneId, NodeId, Offset, SessionId};
 use plait_protocol::Error;
 use plait_protocol::early::EarlyCut;
@@ -34,7 +35,7 @@ use self::read::reads::Reads;
 pub use self::read::shortcut::{Local, Passed, Shortcut, Taken, Unfinished};
 use self::referrals::Referrals;
 use self::write::writes::Writes;
-use crate::floor::Leases;
+use crate::floor::{Holder, Leases};
 use crate::lane::doubt::{self, Doubts};
 use crate::lane::keeper::Keepers;
 use crate::lane::roundup::Roundup;
@@ -163,8 +164,8 @@ impl Home {
                 self.openings.begin(cx, voter, conn, machine, client.ticket);
             }
             (Request::Write(op), Some(_)) => self.submit(cx, conn, Turn::Write(op)),
-            (Request::Lease(claim, age), Some(_)) => {
-                self.leases.renew(cx, conn, client.principal.name.clone(), claim, age)
+            (Request::Lease(claim, age), Some((_, container))) => {
+                self.leases.renew(cx, conn, Holder::new(&client.principal, container), claim, age)
             }
             (Request::Shown(shown), Some((session, container))) => {
                 self.writes.open_log(conn, *session, container, &client.principal);
@@ -216,6 +217,9 @@ impl Home {
         match call {
             Call::Read { at, read } | Call::ReadEarly { at, read, .. } => {
                 let ticket = basis.fresh.then(|| *ticket.get_or_insert_with(|| voter.draw_ticket(cx)));
+                // The bar may pass a reader's views, and then cannot make them whole again.
+                let whole = basis.whole || principal.credential.terms.right(container) == Some(Right::Read);
+                let basis = Basis { whole, ..basis };
                 let mut reading = Reading::new(caller, container.clone(), basis, ticket, at, read, cx.now());
                 if let Some(early) = early {
                     cx.want_outlook(caller.0, &early.cut);
@@ -351,9 +355,9 @@ impl Home {
         self.locks.tick(cx, voter);
         self.reads.tick(cx, voter);
         if let Some((conn, cut)) = self.reads.slow_view(cx)
-            && let Some(client) = self.clients.get(&conn)
+            && let Some(Client { principal, session: Some((_, container)), .. }) = self.clients.get(&conn)
         {
-            self.leases.cover_read(cx, &client.principal.name, cut);
+            self.leases.cover_read(cx, Holder::new(principal, container), cut);
         }
         self.errands.tick(cx, voter);
         let is_vouched = self.proxies.tick(cx, voter);

@@ -2,6 +2,7 @@
 
 mod deep_paths;
 mod disk;
+mod history;
 mod lacking;
 mod late;
 mod long_files;

@@ -27,7 +27,7 @@ const LOGS: u64 = 3;
 
 pub struct World {
     rng: StdRng,
-    written: Vec<Written>,
+    pub written: Vec<Written>,
     ends: [u64; LANES as usize],
     pub cuts: Vec<Arc<Cut>>,
     lost: Vec<Lost>,

@@ -43,7 +43,7 @@ pub struct NodeConfig {
     pub history: Duration,
 }
 
-const HISTORY: Duration = Duration::ZERO;
+const HISTORY: Duration = Duration::from_secs(86_400);
 const LONGEST_HISTORY: Duration = Duration::from_secs(3653 * 86_400);
 
 /// A node's file as it is written, for programs that edit one.

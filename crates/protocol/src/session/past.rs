@@ -5,7 +5,7 @@ use std::sync::Arc;
 use plait_model::access::{Allowance, Shown};
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::history::AsOf;
-use plait_model::{Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time};
+use plait_model::{Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time, View};
 use rustc_hash::FxHashMap;
 
 use super::losses::Losses;
@@ -50,6 +50,8 @@ pub struct Past {
     /// What an early session's views must cover. An ordinary one has none.
     pub(super) early: Option<EarlyCut>,
     pub(super) losses: Losses,
+    /// The one view of a session that reads the past.
+    fixed: Option<View>,
 }
 
 impl Default for Past {
@@ -68,6 +70,7 @@ impl Default for Past {
             has_unchecked: false,
             early: None,
             losses: Losses::default(),
+            fixed: None,
         }
     }
 }
@@ -75,12 +78,6 @@ impl Default for Past {
 impl Past {
     pub(super) fn basis(&self) -> Basis {
         self.basis.clone()
-    }
-
-    /// The same, for a session that reads as of an earlier time.
-    pub fn as_of(mut self, as_of: Option<AsOf>) -> Self {
-        self.basis.as_of = as_of;
-        self
     }
 
     pub(super) fn horizon(&self) -> Horizon {
@@ -241,6 +238,17 @@ impl Past {
         unacknowledged.positions.extend(self.last);
         past.restore(unacknowledged);
         past
+    }
+}
+
+impl<W> super::Session<W> {
+    /// Makes all later reads leave out what is after `as_of`. Gives the view to make them at, which is `view` unless the session
+    /// carries on from one at the same time.
+    pub fn go_back(&mut self, as_of: AsOf, view: Option<View>) -> Option<View> {
+        let Past { basis, fixed, .. } = &mut self.past;
+        *fixed = fixed.take().filter(|_| basis.as_of == Some(as_of)).or(view);
+        basis.as_of = Some(as_of);
+        fixed.clone()
     }
 }
 

@@ -69,6 +69,8 @@ pub struct Consent {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HistoryWish {
     pub length: Duration,
+    /// What it takes on the node's disk.
+    pub bytes: u64,
     /// Its disk has no room for more.
     pub reach: Reach,
     pub leased: Leased,

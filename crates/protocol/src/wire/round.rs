@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use plait_model::access::{Bearer, Policy};
 use plait_model::cut::Elsewhere;
+use plait_model::history::seen::Seen;
 use plait_model::ranges::LaneRanges;
 use plait_model::status::Testimony;
 use plait_model::{
@@ -113,6 +114,8 @@ pub struct Poll {
     pub recalled_all: bool,
     /// The site's median clock.
     pub clock: Option<Time>,
+    /// It covers the round's cut.
+    pub seen: Seen,
     pub topology: TopologyStamp,
     pub news: News,
     pub contacts: BTreeMap<SiteId, Contact>,

@@ -15,7 +15,7 @@ use super::{Excuse, Oracle};
 pub struct Floors {
     by_node: BTreeMap<NodeId, Arc<Retained>>,
     /// The join of all floors that any node has had.
-    highest: Cut,
+    pub(super) highest: Cut,
     /// The cut and the operation of each snapshot that nobody has begun to delete.
     snapshots: BTreeMap<Path, (Arc<Cut>, OpId)>,
     /// Calls whose views their nodes had already given up.
@@ -122,7 +122,11 @@ impl Oracle {
     }
 
     pub fn node_was_asked(&mut self, node: NodeId, conn: ConnId, request: &Request) {
-        let Request::Call { id, call: Call::Read { at, read }, .. } = request else { return };
+        let Request::Call { id, call: Call::Read { at, read }, basis: wire::Basis { as_of: None, .. } } =
+            request
+        else {
+            return;
+        };
         let view = match (at, read) {
             (_, Read::Changes { since: Some(since), .. } | Read::Growth { since: Some(since), .. }) => {
                 &since.clone().into()
@@ -133,7 +137,8 @@ impl Oracle {
         self.floors.pinned.insert((conn, *id), (node, view.clone()));
         // A watch or follow can go on from any cut.
         let At::Pinned(view) = at else { return };
-        if self.floors.by_node.get(&node).is_some_and(|it| self.needs_the_dead(view, it)) {
+        let is_leased = self.space.readers_view.as_ref() == Some(view);
+        if !is_leased && self.floors.by_node.get(&node).is_some_and(|it| self.needs_the_dead(view, it)) {
             self.checks.count("reads below the floor");
             self.floors.doomed.insert((conn, *id));
         }

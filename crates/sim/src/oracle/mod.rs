@@ -16,6 +16,7 @@ mod health;
 mod hidden;
 mod history;
 mod holders;
+mod past;
 mod results;
 mod sessions;
 mod space;

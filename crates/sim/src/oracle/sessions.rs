@@ -194,7 +194,7 @@ impl Oracle {
             {
                 self.history.ops[id].borrowed.iter_mut().for_each(|blocks| blocks.extend(blocks_of(op)));
             }
-            Request::Call { id, call, .. } => {
+            Request::Call { id, call, basis } if basis.as_of.is_none() => {
                 let new = || (call.clone(), session.viewed.clone(), session.own.clone());
                 session.calls.entry(*id).or_insert_with(new);
             }

@@ -16,6 +16,11 @@ use super::history::{OpId, OpSet, Record};
 pub struct Space {
     /// The shortest retention window of any node.
     pub window: Duration,
+    pub history: Duration,
+    /// Some disk has been short of room, so history may have given way.
+    pub was_full: bool,
+    /// A script's reader has it open, so history keeps it below the floor.
+    pub readers_view: Option<plait_model::View>,
     /// The sites that the cluster began with and that are not retired. Each comes with the join of its cuts over time.
     pasts: BTreeMap<SiteId, Vec<(Now, Arc<Cut>)>>,
     /// The parts of batches that can be freed.
@@ -42,8 +47,12 @@ impl Oracle {
 
     /// What no floor or bar may have passed: each site's cut of a window ago.
     fn old_cuts(&self) -> impl Iterator<Item = Arc<Cut>> {
-        self.space.pasts.values().map(|past| {
-            let old = past.iter().rfind(|(at, _)| *at + self.space.window <= self.now);
+        self.cuts_before(self.space.window)
+    }
+
+    pub(super) fn cuts_before(&self, age: Duration) -> impl Iterator<Item = Arc<Cut>> {
+        self.space.pasts.values().map(move |past| {
+            let old = past.iter().rfind(|(at, _)| *at + age <= self.now);
             old.map(|(_, cut)| cut.clone()).unwrap_or_default()
         })
     }

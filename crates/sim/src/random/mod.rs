@@ -50,7 +50,7 @@ fn shapes(seed: u64, emphasis: Emphasis) -> Vec<Shape> {
             cap_mbit: if seed.is_multiple_of(3) && !emphasis.large_renames { 8 } else { 0 },
             remote_copies: if rng.random_ratio(1, 4) { 1 } else { 2 },
             retention: ms([200, 200, 200, 500, 1500][seed as usize % 5]),
-            history: ms([0, 0, 0, 600, 2000, 2000, 5000][seed as usize % 7]),
+            history: ms([0, 0, 0, 600, 2000, 5000, 3_600_000][seed as usize % 7]),
         }
     };
     (0..sites).map(shape).collect()
@@ -99,6 +99,10 @@ pub fn run(seed: u64, trace: Trace) -> Record {
             lasting::run(&sim).await;
         }
         sim.settle().await;
+        let sites = sim.world().sites();
+        for site in sites {
+            sim.check_history(site).await;
+        }
         if let Some(lockers) = lockers {
             lockers.check_free().await;
         }

@@ -10,7 +10,11 @@ pub async fn call(stage: &Stage, client: &Client, file: &str, other: &str) -> Re
     let (sim, session) = (&stage.sim, &client.session);
     let (name, long) = (format!("s{}", sim.random(0..2)), ms(sim.random(300..3500)));
 
-    match sim.random(0..12) {
+    match sim.random(0..14) {
+        12.. => {
+            _ = sim.visit_the_past(client.beside).await;
+            Ok(())
+        }
         0..3 => match session.create_snapshot(&name).await {
             Err(Error::Unavailable(_)) if client.has_read_ahead() => Ok(()),
             result => result.map(drop),

@@ -62,6 +62,7 @@ impl World {
             }
             if host.conditions.fullness != Fullness::Roomy {
                 faults.full.insert(node);
+                self.oracle.space.was_full = true;
             }
             faults.blank.extend(
                 host.disk.cut().is_none_or(|cut| cut.terms.contains_key(&STILL_FILLING)).then_some(node),

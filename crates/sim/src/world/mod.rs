@@ -108,7 +108,7 @@ impl World {
             traffic: None,
             tracer: Tracer::new(trace),
         };
-        world.oracle.space.window = retention;
+        (world.oracle.space.window, world.oracle.space.history) = (retention, history);
         world.configure(topology);
         world
     }

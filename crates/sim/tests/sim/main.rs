@@ -12,6 +12,7 @@ mod faults;
 mod floor;
 mod forged;
 mod freeing;
+mod history;
 mod hollow;
 mod known_issues;
 mod last_copies;

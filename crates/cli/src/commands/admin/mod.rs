@@ -5,6 +5,7 @@ mod admit;
 mod changes;
 mod cluster;
 mod everyone;
+mod history;
 mod keys;
 mod last_views;
 mod losses;
@@ -121,6 +122,8 @@ pub enum Command {
     #[command(flatten)]
     Access(access::Command),
     #[command(flatten)]
+    History(history::Command),
+    #[command(flatten)]
     Keys(keys::Command),
 }
 
@@ -178,6 +181,7 @@ impl Command {
                 nodes::settle(cluster, None, &wait).await
             }
             Self::Access(command) => command.run().await,
+            Self::History(command) => command.run().await,
             Self::Keys(command) => command.run().await,
             Self::Pull { place } => pull(Cluster::open(&place.dir).await?),
             Self::Drain { node, wait } => {

@@ -8,10 +8,13 @@ use plait_model::status::{FloorHold, FloorStatus, HoldCause};
 use crate::show::Escaped;
 
 pub fn describe(floor: &FloorStatus) -> String {
-    let window =
-        humantime::format_duration(Duration::try_from_secs_f64(floor.retention_s).unwrap_or_default());
+    let [window, history] = [floor.retention_s, floor.history_s]
+        .map(|seconds| humantime::format_duration(Duration::try_from_secs_f64(seconds).unwrap_or_default()));
     let summary = format!(
-        "retention {window}: {} written within it, {} older and not yet open to reclaiming",
+        "history {history}: back to {}, in {}\n\
+         retention {window}: {} written within it, {} older and not yet open to reclaiming",
+        floor.history_since.as_deref().unwrap_or("the first write"),
+        ByteSize(floor.history_bytes),
         ByteSize(floor.in_window_bytes),
         ByteSize(floor.overdue_bytes),
     );

@@ -82,6 +82,15 @@ pub fn describe(status: &Status, all: bool) -> String {
             parts.push(table(heading, files.iter().take(most).map(voided)) + &rest(files.len(), most));
         }
     }
+    if !status.conflicts_in.is_empty() {
+        let rows =
+            status.conflicts_in.iter().take(most).map(|(name, count)| [name.clone(), count.to_string()]);
+        parts.push(
+            table(["CONFLICTS IN", "PATHS"], rows)
+                + &rest(status.conflicts_in.len(), most)
+                + "\n`plait conflicts CONTAINER` lists them.",
+        );
+    }
     if status.declared_bytes > 0 {
         parts.push(format!("DECLARED LOST: {} that writes still name", ByteSize(status.declared_bytes)));
     }

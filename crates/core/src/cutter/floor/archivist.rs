@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::history::{History, Leased, Reach};
+use plait_model::history::{History, Leased, Reach, times};
+use plait_model::status::FloorStatus;
 use plait_model::{Cut, NodeId};
 use plait_protocol::Now;
 use plait_protocol::wire::floor::HistoryWish;
@@ -17,7 +18,8 @@ const SAVES: u32 = 16;
 pub struct Archivist {
     /// That of the last revision, with its floor and when it was made.
     last: (Arc<History>, Arc<Cut>, Now),
-    lengths: BTreeMap<NodeId, Duration>,
+    /// Each node's length, and the bytes that it keeps.
+    nodes: BTreeMap<NodeId, (Duration, u64)>,
     /// What the disks have asked for since.
     room: Reach,
     /// Each counts for a lease's term, in which its session can move to another node.
@@ -29,14 +31,19 @@ impl Archivist {
         let (pledge, revised) = (&cx.floor().pledge, cx.floor().revised.unwrap_or(cx.now()));
         Self {
             last: (pledge.history.clone(), pledge.retained.floor.clone(), revised),
-            lengths: BTreeMap::new(),
+            nodes: BTreeMap::new(),
             room: Reach::default(),
             leased: [(cx.now(), pledge.history.leased.clone())].into(),
         }
     }
 
-    pub fn wished(&mut self, cx: &Context, node: NodeId, HistoryWish { length, reach, leased }: HistoryWish) {
-        self.lengths.insert(node, length);
+    pub fn wished(
+        &mut self,
+        cx: &Context,
+        node: NodeId,
+        HistoryWish { length, bytes, reach, leased }: HistoryWish,
+    ) {
+        self.nodes.insert(node, (length, bytes));
         self.room.join(&reach);
         // A disk that is full now says nothing of what is written later.
         self.room.limit(cx.cuts().known.time);
@@ -45,8 +52,8 @@ impl Archivist {
     }
 
     /// The longest of the site's nodes. Nothing ages until one has been heard.
-    pub fn length(&self, cx: &Context) -> Option<Duration> {
-        cx.members().filter_map(|node| self.lengths.get(&node).copied()).max()
+    fn length(&self, cx: &Context) -> Option<Duration> {
+        cx.members().filter_map(|node| Some(self.nodes.get(&node)?.0)).max()
     }
 
     fn at(&self, cx: &Context, floor: &Cut) -> History {
@@ -73,6 +80,17 @@ impl Archivist {
         next.reach != last.reach
             || next.leased != last.leased
             || (is_ageing && cx.now() - *made > longest / SAVES)
+    }
+
+    pub fn describe(&self, cx: &Context) -> FloorStatus {
+        let reach = &self.last.0.reach;
+        let since = reach.containers.values().fold(reach.all, |latest, &time| latest.max(time));
+        FloorStatus {
+            history_s: self.length(cx).unwrap_or(cx.floor().history).as_secs_f64(),
+            history_since: (since > 0).then(|| times::format(since)),
+            history_bytes: cx.members().filter_map(|node| Some(self.nodes.get(&node)?.1)).sum(),
+            ..FloorStatus::default()
+        }
     }
 
     /// The history of a new revision.

@@ -196,7 +196,7 @@ impl Surveyor {
             overdue_bytes: status::lead(goal.unwrap_or(&nothing), &retained.floor),
             held_by,
             unreached: !scene.cut.covers(&cx.floor().pledge.bar),
-            ..FloorStatus::default()
+            ..self.reviser.archivist.describe(cx)
         }
     }
 }

@@ -1,0 +1,91 @@
+//! States as of a time: they are those of a replica without the later records, however far this one is pruned.
+
+use std::sync::Arc;
+
+use plait_model::history::{AsOf, History};
+use plait_model::query::{Detail, Found, Query};
+use plait_model::usage::Region;
+use plait_model::{Change, LaneId, Ranges, Retained, Time};
+use proptest::prelude::*;
+use rand::prelude::*;
+
+use super::model::{PATHS, World};
+use super::reclaim::retained;
+use super::rig::{self, Asker, Script, bytes, data, put};
+use crate::Replica;
+
+/// What the site needs, and all that it keeps.
+fn surveyed(replica: &Replica, by: &Arc<Retained>, reach: Time) -> [Ranges; 2] {
+    let listed = (0..=(1 << 32) / Region::BYTES).map(|number| Region { lane: LaneId(1), number }).collect();
+    let (history, lacked) = (History::back_to(reach).into(), Arc::default());
+    let (survey, _) = replica
+        .survey_twice((by, None, &history), &by.horizon, (&[], &lacked), &listed, true)
+        .unwrap()
+        .unwrap();
+    [false, true].map(|all| {
+        let lists = survey.values().flat_map(|it| it.ranges.iter().chain(it.archived.iter().filter(|_| all)));
+        lists.flat_map(|list| list.ranges().unwrap()).collect()
+    })
+}
+
+fn file(path: &str, time: Time) -> Query {
+    let query = Query::File { path: rig::path(path), detail: Detail::Range { offset: 0, len: u64::MAX } };
+    Query::AsOf(AsOf { time, side: None }, query.into())
+}
+
+#[test]
+fn a_view_that_lacks_what_has_superseded_its_files_expires() {
+    let mut script = Script::new(Replica::in_memory());
+    script.write(0, 1, "f", put(vec![data(100, 4)]));
+    let view = Arc::new(script.cut.clone());
+    script.write(1, 2, "f", Change::Delete);
+    for (reach, has_expired) in [(1, false), (2, true)] {
+        surveyed(&script.replica, &retained(&script.cut, &[]), reach);
+        let found = Asker { view: view.clone().into(), ..script.now() }.ask(file("f", 5)).found;
+        assert!(if has_expired {
+            found == Found::Expired
+        } else {
+            matches!(found, Found::File { file: Some(_), .. })
+        });
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(96))]
+
+    #[test]
+    fn history_keeps_every_state_within_its_reach_and_needs_nothing(seed: u64) {
+        let [pruned, whole, plain] = [(); 3].map(|()| Replica::in_memory_tuned(rig::tiny()));
+        let (mut world, mut rng, mut reach) = (World::new(seed), StdRng::seed_from_u64(seed), 0);
+        for _ in 0..20 {
+            (0..3).for_each(|_| world.write_batch());
+            world.cut();
+        }
+        [&pruned, &whole, &plain].into_iter().for_each(|replica| world.feed(replica));
+        let last = world.cuts.last().unwrap();
+        let mut times: Vec<_> = world.written.iter().map(|it| it.key.time).collect();
+        times.sort_unstable();
+        for (at, floor) in world.cuts.iter().enumerate() {
+            let by = retained(floor, &[]);
+            reach = reach.max(times[rng.random_range(0..=at * times.len() / world.cuts.len())]);
+            let [needed, kept] = surveyed(&pruned, &by, reach);
+            assert_eq!(kept, surveyed(&pruned.checkpoint_copy(), &by, reach)[1], "a census is as good as a pass");
+            assert_eq!(needed, surveyed(&plain, &by, Time::MAX)[0]);
+            let time = reach.max(*times.choose(&mut rng).unwrap());
+            for path in PATHS {
+                let [found, due] = [&pruned, &whole.checkpoint_copy()].map(|replica| {
+                    Asker { replica, view: last.clone().into(), since: None, lost: &[] }.ask(file(path, time)).found
+                });
+                assert_eq!(found, due);
+                let Found::File { file: Some(file), .. } = found else { continue };
+                assert!(file.stat.last.unwrap().time <= time);
+                assert!(bytes(&file.pieces).into_iter().flatten().all(|(block, _)| kept.covers(&(block..block + 1))));
+                // The present shares the summaries that this has left.
+                let [present, due] = [&pruned, &whole].map(|replica| {
+                    Asker { replica, view: last.clone().into(), since: None, lost: &[] }.blocks(path)
+                });
+                assert_eq!(present, due);
+            }
+        }
+    }
+}

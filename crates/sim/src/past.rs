@@ -1,0 +1,67 @@
+//! Reads as of a time, held against the oracle.
+
+use std::collections::BTreeMap;
+
+use plait_client::{Error, Moment, Result};
+use plait_model::{NodeId, Path, SiteId, Time};
+
+use crate::Sim;
+
+impl Sim {
+    /// Reads all files as of `time`, and requires them to be what they were.
+    pub async fn read_as_of(&self, home: NodeId, time: Time) -> Result<BTreeMap<Path, Vec<u8>>> {
+        let client = self.open(home).await?;
+        client.session.go_back(&Moment { time, side: None }).await?;
+        let past = client.session.latest();
+        let due = self.world().oracle.files_as_of(past.view().expect("it is fixed"), time);
+        let listed = past.list("", true)?.collect().await?;
+        let paths: Vec<_> = listed.iter().filter(|it| !it.is_dir()).map(|it| &it.path).collect();
+        assert_eq!(paths, Vec::from_iter(due.keys()), "history: the files as of {time}");
+        for (path, bytes) in &due {
+            assert!(past.get(path).await? == bytes, "history: {path:?} has other bytes as of {time}");
+        }
+        Ok(due)
+    }
+
+    /// Reads as of some operation's time. That may fail while there are faults, but history must not have ended early.
+    pub async fn visit_the_past(&self, home: NodeId) -> Result<()> {
+        let stamps = self.world().oracle.stamps();
+        let Some(time) = (!stamps.is_empty()).then(|| self.pick(&stamps)) else { return Ok(()) };
+        let outcome = self.read_as_of(home, time).await;
+        let world = self.world();
+        let oracle = &world.oracle;
+        match outcome {
+            Err(Error::Expired(why)) => {
+                let is_excused =
+                    oracle.may_have_expired(time) || (why.contains("bytes") && oracle.may_have_lost_bytes());
+                assert!(is_excused, "history: as of {time}, {why}");
+                Ok(())
+            }
+            Err(Error::Lost(_) | Error::Unavailable(_)) if oracle.may_have_lost_bytes() => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    /// Data that a disk still has, once every file is deleted.
+    pub fn leftover(&self) -> Option<String> {
+        self.world().oracle.leftover()
+    }
+
+    pub fn note_readers_view(&self, reader: &plait_client::Reader) {
+        self.world().oracle.space.readers_view = reader.view().cloned();
+    }
+
+    /// For a settled site.
+    pub async fn check_history(&self, site: SiteId) {
+        let attempt = async || {
+            self.visit_the_past(self.any_node_of(site)).await?;
+            let client = self.open(self.any_node_of(site)).await?;
+            for conflict in client.session.latest().conflicts().await? {
+                let [.., earlier, later] = &conflict.sides[..] else { panic!("history: {conflict:?}") };
+                self.world().oracle.check_conflict(&conflict.path, [earlier.time, later.time]);
+            }
+            Ok(())
+        };
+        self.insist("history", async || attempt().await.map_err(|error: Error| error.to_string())).await;
+    }
+}

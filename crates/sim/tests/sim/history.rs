@@ -1,0 +1,103 @@
+//! History, beside freeing, restarts, old disks and full sites.
+
+use plait_client::Error;
+use plait_model::access::Right;
+use plait_model::{SiteId, Time};
+use plait_sim::{Fullness, node, users};
+
+use crate::restarts::restart_site;
+use crate::*;
+
+const LONG: Shape = Shape { history: ms(60_000), ..BRIEF };
+const HOME: NodeId = node(0, 0);
+const ABROAD: NodeId = node(1, 0);
+
+/// Gives a time at which `f` existed.
+async fn put_and_delete(sim: &Sim) -> Time {
+    let client = open(sim, HOME).await;
+    client.put("f", "earlier").await.unwrap();
+    let time = client.session.stat("f").await.unwrap().last.unwrap().time;
+    client.write("f", Effect::Delete).await.unwrap();
+    client.session.close().await.unwrap();
+    time
+}
+
+async fn has_it(sim: &Sim, home: NodeId, time: Time) -> bool {
+    match sim.read_as_of(home, time).await {
+        Err(Error::Expired(_)) => false,
+        files => files.unwrap().len() == 1,
+    }
+}
+
+#[test]
+fn history_lasts_its_length_through_restarts_and_is_then_freed() {
+    case(&[LONG, LONG], async |sim| {
+        let time = put_and_delete(sim).await;
+        for _ in 0..4 {
+            restart_site(sim, SiteId(0));
+            sim.sleep(ms(15_000)).await;
+            assert!(has_it(sim, HOME, time).await && has_it(sim, ABROAD, time).await);
+        }
+        sim.sleep(ms(30_000)).await;
+        assert!(!has_it(sim, HOME, time).await && !has_it(sim, ABROAD, time).await);
+        assert_eq!(sim.leftover(), None);
+    });
+}
+
+#[test]
+fn a_full_site_gives_up_only_its_own_history_and_confirms_flushes() {
+    case(&[LONG, LONG], async |sim| {
+        let time = put_and_delete(sim).await;
+        sim.sleep(AGES).await;
+        fill(sim, 1, Fullness::Small);
+        sim.sleep(AGES).await;
+        fill(sim, 1, Fullness::Roomy);
+        assert!(has_it(sim, HOME, time).await && !has_it(sim, ABROAD, time).await);
+        sim.sleep(AGES).await;
+        let time = put_and_delete(sim).await;
+        open(sim, HOME).await.session.flush_site(SOON).await.unwrap();
+        sim.sleep(AGES).await;
+        assert!(has_it(sim, ABROAD, time).await);
+    });
+}
+
+#[test]
+fn a_wiped_site_fails_only_the_reads_of_versions_that_are_freed() {
+    case(&[LONG, LONG], async |sim| {
+        let freed = put_and_delete(sim).await;
+        sim.sleep(ms(75_000)).await;
+        let kept = put_and_delete(sim).await;
+        sim.sleep(AGES).await;
+        (0..3).for_each(|number| sim.world().end_process(node(1, number), plait_sim::Crash::Kill));
+        (0..3).for_each(|number| sim.world().replace_disk(node(1, number), None));
+        restart_site(sim, SiteId(1));
+        sim.sleep(AGES * 2).await;
+        assert!(!has_it(sim, ABROAD, freed).await && has_it(sim, ABROAD, kept).await);
+        let client = open(sim, HOME).await;
+        client.put("g", "later").await.unwrap();
+        client.flush(SOON).await.unwrap();
+    });
+}
+
+#[test]
+fn a_readers_view_outlasts_the_floor_and_its_node() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, HOME, "f", "earlier").await;
+        let mut kim = users::limited("kim".into());
+        kim.credential.terms.grants = Some([(users::container(), Right::Read)].into());
+        let kim = sim.open_as(HOME, kim, None, false).await.unwrap();
+        let view = kim.session.view().await.unwrap();
+        sim.note_readers_view(&view);
+        put_and_delete(sim).await;
+        sim.sleep(AGES).await;
+        let home = kim.home().unwrap();
+        sim.world().end_process(home, plait_sim::Crash::Kill);
+        sim.sleep(AGES * 2).await;
+        assert_eq!(sim.status_of(SiteId(0)).await.unwrap().floor.overdue_bytes, 0);
+        assert_eq!(view.get("f").await.unwrap(), "earlier");
+        drop(view);
+        sim.world().start(home);
+        sim.sleep(AGES * 3).await;
+        assert_eq!(sim.leftover(), None);
+    });
+}
