@@ -57,3 +57,6 @@ A pipelined write could pass a `Session::mv` across directories or of a director
 With 64 reads of pages waiting, a page could be older than one that was read before. [Pages are now read in the foreground](bugs/posix/pages_never_go_behind_another_page.md).
 
 `cp` onto a hard link could empty its source if another program joined the names meanwhile. [A look-up now joins them](bugs/posix/copying_a_file_onto_its_hard_link_keeps_its_bytes.md).
+
+A void write left `plait lost` when its path was used again, seed 7003892 listed a write that was in a late file, and the status listed as void one that had applied.
+[All three now go by the records](lost-writes.md#a-void-write-under-later-records).

@@ -15,7 +15,6 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 - A directory's rename raised `ExpiredError` though it took effect, once, when most of its site lost power. It was not reproduced. By reading it was a resent rename, and that path now looks again.
 - While an emptied node sought a lost range, the status once left it out of `missing` for about 5 s. It did not say "caught up" meanwhile. The simulation did not show it for a site's own lane, for a retired site's,
   or for lost bytes alone. `a_lost_range_stays_listed_while_an_emptied_node_seeks_it` keeps the second.
-- The status can list a write as void for 7 days though it applied, if its file has since been deleted or replaced. That takes a declared loss that brought the file back, or a write that reached a replica before the truncation that admits it.
 - After `--let-in`, a full site that had early views of a lost rename lists the freed bytes of its late file as missing. It is never "caught up", and `declare-lost` cannot give them up. No file is affected.
   `no_early_view_shows_such_a_file_once_its_bytes_can_be_freed` shows it if it is made to settle.
 
@@ -86,7 +85,6 @@ At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four causes were traced,
 
 | Seed | What fails | To try |
 | --- | --- | --- |
-| 7003892 | After a declared loss, `plait lost` lists a write that is also in a late file. | Leave out a write that a rename in the view leaves behind. |
 
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
 

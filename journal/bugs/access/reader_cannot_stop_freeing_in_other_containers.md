@@ -6,9 +6,7 @@
 
 **Cause.** A lease names no container, so `Leases::lower` holds back the single floor of the site.
 
-**Fix.** None yet. Two designs were weighed, and neither was built.
+**Fix.** A session that may not write can name no stored data, so the bar need not wait for it. Its lease now lowers only its container's floor in the site's
+[history](../../history.md#readers-leases), and it is given whole cuts. To bind writers too, the bar would have to be per container.
 
-- Keep a leased cut as a snapshot's is kept. That keeps one exact cut, but a lease also covers views with unpublished writes, early views and any number of cuts at once. Each of those would still hold the floor, so any reader could.
-- A floor for each container. This is left to try. It changes the stored pledge and the index's judge, and every site must keep what one holds. Sessions' cuts are abridged by the one floor, so leased ones must be whole. To bind writers too, the bar must be per container as well.
-
-**Test.** `tests/faults/access/reader_cannot_stop_freeing_in_other_containers.py`, which is expected to fail.
+**Test.** `tests/faults/access/reader_cannot_stop_freeing_in_other_containers.py`, and `a_readers_view_outlasts_the_floor_and_its_node` in the simulation.
