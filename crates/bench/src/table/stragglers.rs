@@ -76,18 +76,25 @@ pub async fn flapping(rig: &Rig<'_>) -> Result<()> {
 }
 
 pub async fn failover(rig: &Rig<'_>) -> Result<()> {
-    for (dies, what) in [(true, "dies"), (false, "pauses")] {
+    let victims = [("a node", Some(VICTIM)), ("the cutter", None)];
+    for ((who, victim), (dies, what)) in
+        victims.iter().flat_map(|it| [(it, (true, "dies")), (it, (false, "pauses"))])
+    {
         let fault = async |cluster: &Scratch| {
             sleep(rig.window() / 3).await;
+            let session = plait_client::Session::connect(&cluster.client_config("brisk")?, "bench").await?;
+            let cutter = session.status().await?.cutter;
+            let victim = victim.unwrap_or(&cutter);
             if dies {
-                return cluster.kill(VICTIM);
+                cluster.kill(victim)?
+            } else {
+                cluster.pause(victim)?
             }
-            cluster.pause(VICTIM)?;
             sleep(rig.window() / 3).await;
-            cluster.resume(VICTIM)
+            cluster.start(victim)
         };
         let report = disturbed(rig, &Options::default(), load_at(rig, 70).await?, fault).await?;
-        let what = format!("a node {what} at {}/s: longest gap in", report.rate);
+        let what = format!("{who} {what} at {}/s: longest gap in", report.rate);
         rig.say(format!("{what} acknowledgements"), report.ack_gap_ms.into(), "ms")?;
         rig.say(format!("{what} visibility"), report.visible_gap_ms.into(), "ms")?;
     }

@@ -17,6 +17,8 @@ use crate::{Rule, log};
 pub const PATIENCE: Duration = Duration::from_secs(8);
 /// The limit on calls that wait for another site.
 pub const REMOTE_PATIENCE: Duration = Duration::from_millis(1500);
+/// A call that succeeds only after this long needs a fault to explain it, as if it had timed out.
+const STALL: Duration = Duration::from_secs(6);
 /// A call that lasts this long has hung, even if it is made of several requests.
 const HUNG_SECONDS: u32 = 60;
 
@@ -65,6 +67,7 @@ async fn attempt<T>(
     name: &str,
     call: impl Future<Output = Result<T, Error>>,
 ) -> Result<Result<T, Error>> {
+    let began = Instant::now();
     let result = tokio::select! {
         result = call => result,
         () = hung() => {
@@ -73,6 +76,12 @@ async fn attempt<T>(
             Err(Error::Unavailable(text))
         }
     };
+    if result.is_ok() && began.elapsed() > STALL {
+        process.log.add(
+            writer,
+            [Event::Failed { call: name.into(), error: format!("Stalled({:.1?})", began.elapsed()) }],
+        )?;
+    }
     if let Err(error) = &result {
         let failed = Event::Failed { call: name.into(), error: format!("{error:?}") };
         let rule = if matches!(error, Error::Denied(_)) { Rule::Access } else { Rule::Errors };

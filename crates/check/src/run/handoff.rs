@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use plait_client::Error;
+use plait_client::{Attrs, Error};
 use tokio::time::{sleep, sleep_until};
 
 use super::nemesis::Nemesis;
@@ -32,6 +32,18 @@ impl Nemesis<'_> {
         }
         sleep_until(end.into()).await;
         Ok(())
+    }
+
+    /// A site that says that it has recovered must do what needs all of its acknowledged writes, at the first try.
+    pub async fn run_a_job(&self, site: &str) -> Result<()> {
+        let job = async {
+            let (session, dir) = (self.admin(site).await?, format!("jobs/{site}-{}", log::now()));
+            session.create(format!("{dir}/part"), "data", Attrs::default()).await?;
+            session.rename(&dir, format!("{dir}-done")).await?;
+            anyhow::Ok(session.await_site().await?)
+        };
+        job.await
+            .or_else(|error| self.broke(format!("a job failed at {site}, which had recovered: {error:#}")))
     }
 
     async fn insist_on_hand_off(&self, site: &str) -> Result<()> {

@@ -17,8 +17,11 @@ use crate::record::Final;
 /// A site counts as whole once it has said so this many times, since one answer may predate the fault.
 const CONFIRMATIONS: u32 = 3;
 
-fn is_whole(status: &Status, version: u64) -> bool {
-    let has_all = status.nodes.iter().all(|node| node.up || node.state == MemberState::Removed);
+fn is_whole(status: &Status, version: u64, dead: &[String]) -> bool {
+    let has_all = status
+        .nodes
+        .iter()
+        .all(|node| node.up || node.state == MemberState::Removed || dead.contains(&node.name));
     let is_current = status.topology_version >= version && status.links.iter().all(|link| link.reachable);
     has_all && is_current && status.publishing && status.short_of_copies_bytes == 0 && status.index_complete
 }
@@ -73,7 +76,7 @@ impl Nemesis<'_> {
 
     async fn await_sites(&self, is_also: fn(&Status) -> bool) -> Result<()> {
         let version = self.cluster.topology()?.version;
-        let is_ready = move |status: &Status| is_whole(status, version) && is_also(status);
+        let is_ready = move |status: &Status| is_whole(status, version, &self.dead) && is_also(status);
         let sites = self.sites.iter().map(|site| self.await_site(site, is_ready));
         futures::future::try_join_all(sites).await.map(drop)
     }

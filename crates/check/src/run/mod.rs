@@ -48,6 +48,9 @@ pub struct Options {
     /// Also work through three mounts at each site
     #[arg(long)]
     pub mounts: bool,
+    /// Keep one node of each site dead, while others are killed and paused
+    #[arg(long, conflicts_with_all = ["faults", "destroy", "restore"])]
+    pub one_dead: bool,
     /// Nodes at each of the three sites
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..))]
     pub nodes: u16,

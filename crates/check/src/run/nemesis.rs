@@ -20,6 +20,9 @@ use crate::log::{self, Log};
 /// Ample time for a recorder to start, and to open its first sessions.
 const WARM_UP: Duration = Duration::from_secs(1);
 
+/// A call outlasts a fault of this length without counting as stalled.
+const BRIEF: Micros = 3_000_000;
+
 /// Well below what the workload writes, so that early views run ahead of the data.
 const THIN_MBIT: f64 = 2.0;
 
@@ -31,6 +34,8 @@ pub struct Nemesis<'a> {
     /// Those that are left.
     pub sites: Vec<String>,
     pub destroyed: Vec<String>,
+    /// The nodes that stay dead until the faults end.
+    pub dead: Vec<String>,
     pub recorders: Vec<Recorder>,
     /// These work through mounts, and meet only the faults of nodes and links.
     pub mounts: Vec<Recorder>,
@@ -64,6 +69,7 @@ impl<'a> Nemesis<'a> {
             mounts: Recorder::start_mounts(cluster, records, options, program)?,
             recorders: Recorder::start_all(cluster, records, options, program)?,
             destroyed: Vec::new(),
+            dead: Vec::new(),
             damaged: HashMap::new(),
             revoked,
             apart: Vec::new(),
@@ -91,6 +97,10 @@ impl<'a> Nemesis<'a> {
         let mut deck = Vec::new();
         sleep(WARM_UP).await;
         let mut outcome = self.recover().await;
+        if outcome.is_ok() && self.options.one_dead {
+            menu = vec![Fault::KillNode, Fault::KillCutter, Fault::PauseNode, Fault::KillSite];
+            outcome = self.leave_one_dead().await;
+        }
         while outcome.is_ok() && Instant::now() < end {
             if deck.is_empty() {
                 deck.clone_from(&menu);
@@ -99,6 +109,7 @@ impl<'a> Nemesis<'a> {
             outcome = self.episode(deck.pop().context("there is no fault to draw")?, &menu).await;
         }
         self.resume_recorders()?;
+        self.cluster.start_all(&std::mem::take(&mut self.dead))?;
         if outcome.is_ok() && self.options.restore {
             outcome = self.restore_unlevelled().await;
         } else if outcome.is_ok() && self.options.destroy {
@@ -121,6 +132,16 @@ impl<'a> Nemesis<'a> {
         self.log.finish().map(|()| self.destroyed)
     }
 
+    async fn leave_one_dead(&mut self) -> Result<()> {
+        for site in self.sites.clone() {
+            self.dead.extend(self.nodes_at(&site)?.pop());
+        }
+        self.announce("leave-dead", &self.dead.join(" "))?;
+        self.cluster.kill_all(&self.dead)?;
+        sleep(3 * WARM_UP).await;
+        self.recover().await
+    }
+
     /// One fault, a third of the time during a WAN partition.
     async fn episode(&mut self, fault: Fault, menu: &[Fault]) -> Result<()> {
         let began = log::now();
@@ -138,13 +159,16 @@ impl<'a> Nemesis<'a> {
         sleep(WARM_UP).await;
         self.recover().await?;
         eprintln!("    whole again within {:.1} s", (log::now() - since) as f64 / 1e6);
+        self.run_a_job(&site).await?;
         for other in self.sites.iter().filter(|other| fault.spares_nodes(**other == site)) {
             self.record(Event::Steady { site: other.clone(), since: began })?;
         }
         for other in &self.sites {
             // Damage that nothing has noticed, and a second fault, may leave the only copy at a site out of reach.
             let is_stranded = *other == site && partition.is_some() && self.damaged.contains_key(other);
-            if fault.leaves_sound(*other == site) && !is_stranded {
+            // Two silent machines may hide a write.
+            let lacks_two = *other == site && !self.dead.is_empty() && since - began > BRIEF;
+            if fault.leaves_sound(*other == site) && !is_stranded && !lacks_two {
                 let since = *self.sound.entry(other.clone()).or_insert(began);
                 self.record(Event::Sound { site: other.clone(), since })?;
             } else {
@@ -261,7 +285,13 @@ impl<'a> Nemesis<'a> {
 
     pub fn nodes_at(&self, site: &str) -> Result<Vec<String>> {
         let is_there = |node: &String| node.rsplit_once('-').is_some_and(|(name, _)| name == site);
-        Ok(self.cluster.nodes()?.into_iter().filter(is_there).collect())
+        Ok(self
+            .cluster
+            .nodes()?
+            .into_iter()
+            .filter(is_there)
+            .filter(|node| !self.dead.contains(node))
+            .collect())
     }
 
     pub fn one_or_all(&mut self, site: &str, node: String) -> Result<Vec<String>> {

@@ -50,7 +50,7 @@ pub fn check_failures(history: &History, report: &mut Report) {
                 history.reversions.iter().any(|(place, at)| *place == session.place && life.contains(at))
             }
             Some("Lost") => restore.is_some_and(|restore| restore.is_declared(&session.place, at)),
-            Some("Unavailable") => may_go_unserved(history, failure),
+            Some("Unavailable" | "Stalled") => may_go_unserved(history, failure),
             _ if *error == std::io::Error::from(Errno::IO).to_string() => may_go_unserved(history, failure),
             // The recorder has judged the rest.
             _ => true,

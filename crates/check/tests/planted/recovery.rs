@@ -226,7 +226,7 @@ fn a_view_expires_early_at_a_restored_site_that_another_could_tell() {
 #[test]
 fn a_sound_site_leaves_one_call_unserved() {
     let eio = std::io::Error::from_raw_os_error(5).to_string();
-    for error in ["Unavailable(\"\")", &eio] {
+    for error in ["Unavailable(\"\")", "Stalled(7.0s)", &eio] {
         catches(Rule::Errors, |s, [a, ..], bad| {
             s.event(a, Event::Failed { call: "read".into(), error: error.into() });
             s.event(0, Event::Sound { site: "arden".into(), since: if bad { 0 } else { now() } });

@@ -7,7 +7,7 @@ use crate::{Now, ms};
 /// Silence before a ping while an answer is due, and while calls only wait for something to happen.
 const PING_AFTER: Duration = ms(60);
 const PING_AFTER_IDLE: Duration = ms(400);
-const PONG_WITHIN: Duration = ms(200);
+const PONG_WITHIN: Duration = ms(140);
 /// However slow its writes have been, a node that answers nothing for this long is probably gone.
 const LONGEST_SILENCE: Duration = ms(3200);
 /// A node that answers pings but cannot get writes onto two disks.

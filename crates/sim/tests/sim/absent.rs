@@ -1,5 +1,8 @@
 //! What a site can and cannot tell while nodes are absent.
 
+mod failover;
+mod interrupted;
+
 use plait_client::Path;
 use plait_model::SiteId;
 use plait_protocol::wire::peer::Message;

@@ -10,12 +10,14 @@ use plait_model::status::Status;
 use plait_model::topology::MemberState;
 use plait_model::{ShardId, Topology};
 use plait_net::config::ClientConfig;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::remote::{ANY_CONTAINER, parse_time};
 use crate::show;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// A node that knows a call to be hopeless says so within this time.
+const REFUSES_IN: Duration = Duration::from_secs(2);
 const CLOSED: &str = "`plait admin retire` has closed it to writes; if that was killed, run it again or run `plait admin apply`";
 
 #[derive(clap::Args)]
@@ -23,6 +25,9 @@ pub struct Health {
     /// Fail on warnings too: a node or a link that is down, or data that is short of copies
     #[arg(long)]
     strict: bool,
+    /// Do not warn that this node is down; may be repeated
+    #[arg(long, value_name = "NAME")]
+    without: Vec<String>,
     /// Fail unless this node is up
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
@@ -48,7 +53,7 @@ impl Health {
         let began = Instant::now();
         let Findings { failures, warnings } = loop {
             let findings = match self.ask(config).await {
-                Ok((status, topology)) => self.judge(&status, &topology)?,
+                Ok((status, topology, is_stuck)) => self.judge(&status, &topology, is_stuck)?,
                 Err(Error::Unavailable(why)) => Findings { failures: vec![why], ..Findings::default() },
                 Err(error) => return Err(error.into()),
             };
@@ -65,15 +70,31 @@ impl Health {
         }
     }
 
-    async fn ask(&self, config: &ClientConfig) -> Result<(Status, Topology), Error> {
+    /// Also says whether the site has stopped waiting for nodes that may hide a write.
+    async fn ask(&self, config: &ClientConfig) -> Result<(Status, Topology, bool), Error> {
         let options = Options { timeout: self.timeout, ..Options::default() };
         let session = Session::connect_with(config, ANY_CONTAINER, options).await?;
-        futures::try_join!(session.status(), session.topology())
+        let (status, topology) = futures::try_join!(session.status(), session.topology())?;
+        let is_stuck = status.publishing
+            && !status.hiding.is_empty()
+            && matches!(timeout(REFUSES_IN, session.await_site()).await, Ok(Err(Error::Unavailable(_))));
+        Ok((status, topology, is_stuck))
     }
 
-    fn judge(&self, status: &Status, topology: &Topology) -> Result<Findings> {
-        let mut findings =
-            Findings { failures: failures(status, topology), warnings: warnings(status, topology) };
+    fn judge(&self, status: &Status, topology: &Topology, is_stuck: bool) -> Result<Findings> {
+        let mut findings = Findings {
+            failures: failures(status, topology),
+            warnings: warnings(status, topology, &self.without),
+        };
+        let kind = if is_stuck { &mut findings.failures } else { &mut findings.warnings };
+        kind.extend(hidden_writes(status, topology));
+        for name in &self.without {
+            ensure!(
+                status.nodes.iter().any(|node| node.name == *name),
+                "{} has no node {name:?}",
+                status.site
+            );
+        }
         if let Some(name) = &self.node {
             match status.nodes.iter().find(|node| node.name == *name) {
                 Some(node) if node.up => {}
@@ -130,26 +151,22 @@ fn failures(status: &Status, topology: &Topology) -> Vec<String> {
 /// What fails while silent nodes may hide a write, and how to end that.
 fn hidden_writes(status: &Status, topology: &Topology) -> Option<String> {
     let nodes = listed("may hold the only copy of a write", status.hiding.iter().collect())?;
-    let member = |name: &String| topology.member(topology.node_named(name)?);
-    let machines: BTreeSet<_> = status.hiding.iter().filter_map(member).map(|it| &it.machine).collect();
-    let cure = match machines.len() {
-        0 | 1 => format!("or if the other disks are current, run `plait admin vouch DIR {}`", status.site),
-        _ => format!("or give up such writes with `plait admin remove DIR {} --force`", status.hiding[0]),
-    };
-    Some(format!("locks, new names and `plait flush` fail while a silent node {nodes} (start it, {cure})"))
+    let hiding: Vec<_> = status.hiding.iter().filter_map(|name| topology.node_named(name)).collect();
+    let cure = topology.site_named(&status.site)?.cure(&hiding);
+    Some(format!("locks, new names and `plait flush` fail while a silent node {nodes} ({cure})"))
 }
 
-fn warnings(status: &Status, topology: &Topology) -> Vec<String> {
+fn warnings(status: &Status, topology: &Topology, without: &[String]) -> Vec<String> {
     let draining = status.nodes.iter().filter(|node| node.state == MemberState::Draining);
     let has_none_to_spare = writable_machines(status, topology) < 3;
-    let down = status.nodes.iter().filter(|node| !node.up).map(|node| &node.name);
+    let down =
+        status.nodes.iter().filter(|node| !node.up && !without.contains(&node.name)).map(|node| &node.name);
     let full = status.nodes.iter().filter(|node| node.up && !node.has_room).map(|node| &node.name);
     let silent = status.links.iter().filter(|link| !link.reachable).map(|link| &link.site);
     let (short, gone) =
         (status.short_of_copies_bytes, status.gone_bytes.saturating_sub(status.declared_bytes));
     let warnings = [
         listed("down", down.collect()),
-        hidden_writes(status, topology),
         listed("silent since another site restarted or was retired", status.unheard.iter().collect()),
         listed(
             "just started",
@@ -222,7 +239,7 @@ mod tests {
     fn bytes_that_are_declared_lost_raise_no_warning() {
         let warns = |declared_bytes| {
             let status = Status { gone_bytes: 9, declared_bytes, ..healthy(3) };
-            warnings(&status, &on_machines(["a", "b", "c"])).iter().any(|it| it.contains("on no disk"))
+            warnings(&status, &on_machines(["a", "b", "c"]), &[]).iter().any(|it| it.contains("on no disk"))
         };
         assert!(warns(8) && !warns(9));
     }

@@ -1,0 +1,40 @@
+//! Creations that a restart of their site interrupts.
+
+use plait_client::Error;
+use plait_model::SiteId;
+use plait_sim::node;
+
+use crate::restarts::restart_site;
+use crate::*;
+
+#[test]
+fn a_creation_outlasts_a_restart_at_any_moment() {
+    case(&[THREE, THREE], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        for step in 0..12 {
+            let path = format!("f{step}");
+            let claim = client.session.claim(&path).await.unwrap();
+            let restart = async {
+                sim.sleep(ms(1) * step / 2).await;
+                restart_site(sim, SiteId(0));
+            };
+            let create = async { client.put(&path, "x").await.map(drop).and(claim.release().await) };
+            futures::join!(create, restart).0.unwrap();
+        }
+    });
+}
+
+#[test]
+fn an_interrupted_creation_spares_a_rivals_file() {
+    case(&[THREE, THREE], async |sim| {
+        let (client, rival) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        let claim = client.session.claim("f").await.unwrap();
+        restart_site(sim, SiteId(0));
+        let theirs = rival.session.claim("f").await.unwrap();
+        rival.put("f", "theirs").await.unwrap();
+        theirs.release().await.unwrap();
+        assert_eq!(client.put("f", "ours").await.map(drop), Err(Error::LockLost));
+        assert_eq!(claim.release().await, Err(Error::LockLost));
+        assert_eq!(text(&client, "f").await.as_deref(), Some("theirs"));
+    });
+}
