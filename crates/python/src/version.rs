@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use plait_client::{Bytes, Error, Reader, Result, Session, Stat, View};
+use plait_client::{Error, Reader, Result, Session, Stat, View};
+use plait_model::limits;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use tokio::sync::Mutex;
@@ -18,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::blocking::{Owned, block, runtime};
+use crate::errors::Raise;
 use crate::mapped::Mapped;
 
 /// A file is idle when its lease has been renewed this often since the last read: after a minute, by default.
@@ -91,7 +93,9 @@ impl Kept {
         self.session.lease_renewal() * IDLE_RENEWALS
     }
 
-    async fn read(&self, offset: u64, len: u64) -> Result<Bytes> {
+    /// The file must have enough bytes from `offset` to fill `into`.
+    async fn read(&self, offset: u64, mut into: &mut [u8]) -> Result<()> {
+        let len = into.len() as u64;
         let source = {
             let (source, read) = &mut *self.source.lock().await;
             if let Source::Unleased(view) = source {
@@ -101,8 +105,14 @@ impl Kept {
             source.clone()
         };
         match source {
-            Source::Leased(view) => Ok(view.read(&self.stat.path, offset, Some(len)).await?.data),
-            Source::Copied(file) => Ok(Bytes::copy_from_slice(file.read(offset, len))),
+            Source::Leased(view) => {
+                let mut chunks = view.download(&self.stat.path, offset, Some(len)).await?.chunks;
+                while let Some(chunk) = chunks.try_next().await? {
+                    into.write_all(&chunk).map_err(local)?;
+                }
+                Ok(())
+            }
+            Source::Copied(file) => into.write_all(file.read(offset, len)).map_err(local),
             Source::Unleased(_) => unreachable!("it has just been leased"),
         }
     }
@@ -202,10 +212,15 @@ impl Version {
     }
 
     fn read<'py>(&self, py: Python<'py>, offset: u64, length: u64) -> PyResult<Bound<'py, PyBytes>> {
-        let data = match self.whereabouts(py)? {
-            Whereabouts::Copied(file) => py.detach(|| Bytes::copy_from_slice(file.read(offset, length))),
-            Whereabouts::Cut(_) => block(py, self.kept.get(py)?.0.read(offset, length))?,
-        };
-        Ok(PyBytes::new(py, &data))
+        let (length, most) = (length.min(self.stat.size.saturating_sub(offset)), limits::IN_MEMORY);
+        if length > most {
+            return Err(Error::Invalid(format!("one read may return {most} bytes; read parts")).raise(py));
+        }
+        PyBytes::new_with(py, length as usize, |mut into| match self.whereabouts(py)? {
+            Whereabouts::Copied(file) => {
+                py.detach(|| into.write_all(file.read(offset, length))).map_err(|it| it.raise(py))
+            }
+            Whereabouts::Cut(_) => block(py, self.kept.get(py)?.0.read(offset, into)),
+        })
     }
 }

@@ -57,6 +57,7 @@ class ReadFile(AbstractBufferedFile):
 
     _source: bytes | _native.Version = b""
     _hold: _native.Hold | None = None
+    loc: int
 
     def __init__(
         self, fs: Base, name: str, pin: Pin | None = None, view: View | None = None, **options: Any
@@ -90,7 +91,12 @@ class ReadFile(AbstractBufferedFile):
 
     def read(self, length: int | None = -1) -> bytes:
         with self._lock():
-            return bytes(super().read(length))
+            end = self.size if length is None or length < 0 else min(self.size, self.loc + int(length))
+            if self.closed or end - self.loc < self.blocksize or self.cache.name != "readahead":
+                return bytes(super().read(length))
+            # That cache would only copy so long a read.
+            data, self.loc = self._fetch_range(self.loc, end), end
+            return data
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         self._lease_again()

@@ -97,9 +97,14 @@ def _batch_chunks(wrapper: Any) -> None:
         return [None] * len(calls)
 
     reads, writes = Batching(read_one, read_many), Batching(write_one, write_many)
+    # Large chunks go one by one, so that the first is decoded while the next are on their way.
+    are_large = False
 
     async def cat_file(path: str, start: Any = None, end: Any = None, **options: Any) -> Any:
-        return await (read_one if options else reads)(path, start, end, **options)
+        nonlocal are_large
+        content = await (read_one if options or are_large else reads)(path, start, end, **options)
+        are_large = len(content) > SMALL
+        return content
 
     async def pipe_file(path: str, value: Any, *args: Any, **options: Any) -> None:
         is_plain = isinstance(value, bytes) and len(value) <= SMALL and not (args or options)
