@@ -22,6 +22,7 @@ mod outlook;
 mod quorum;
 mod rivalry;
 mod roster;
+mod schedule;
 mod sites;
 mod status;
 mod status_calls;
@@ -57,6 +58,7 @@ use self::gate::Gate;
 use self::late::Late;
 use self::quorum::Quorum;
 use self::roster::{Attendee, Roster};
+use self::schedule::Schedule;
 use self::sites::Sites;
 use self::status_calls::StatusCalls;
 use self::storing::Storing;
@@ -67,7 +69,7 @@ use crate::round::briefings::{self, Briefings};
 use crate::round::relay;
 use crate::state::context::Context;
 use crate::state::cuts::descends;
-use crate::state::pace::{Every, Pacer};
+use crate::state::pace::Every;
 use crate::state::pressure::Pressure;
 use crate::state::rationing;
 use crate::state::sets::Sets;
@@ -97,7 +99,7 @@ pub struct Cutter {
     catch_up: CatchUp,
     heard: Heard,
     failures: u32,
-    pacer: Pacer,
+    schedule: Schedule,
     /// The join of all that this cutter has heard of or made.
     base: Arc<Cut>,
     /// It has only cuts from the disks of nodes that have not caught up.
@@ -148,7 +150,7 @@ impl Cutter {
             catch_up: CatchUp::default(),
             heard: Heard::new(cx),
             failures: 0,
-            pacer: Pacer::default(),
+            schedule: Schedule::default(),
             base: cx.cuts().known.clone(),
             is_base_tentative: !cx.cuts().has_any(),
             forsaken: Forsaken::default(),
@@ -186,6 +188,12 @@ impl Cutter {
 
     pub fn overslept(&mut self, by: Duration) {
         self.roster.overslept(by);
+    }
+
+    /// A call waits for this much of the lane. The replicas ask for the round, once they have its entries.
+    pub fn hasten(&mut self, cx: &mut Context, lane: LaneId, end: plait_model::Offset) {
+        self.schedule.hasten(lane, end);
+        cx.wake_now();
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: ToCutter) {
@@ -317,6 +325,8 @@ impl Cutter {
             Errand::Flush { id, position, losses, via } => {
                 self.flushes.ask(cx, self.round.round, (from, position, id), losses, via);
                 self.wanted |= self.base.contains(position);
+                cx.hasten(position.lane, position.end);
+                self.hasten(cx, position.lane, position.end);
             }
             Errand::Floor(account) => self.surveyor.account(cx, from.site, *account),
             Errand::Status(id) => {
@@ -453,7 +463,7 @@ impl Cutter {
         let due =
             heartbeat_due || self.wanted || (self.tickets.want_round() && self.catch_up.waiting.is_none());
         match self.phase {
-            Phase::Idle if due && cx.paced(&mut self.pacer, cx.pace().round) => self.begin(cx),
+            Phase::Idle if due && self.schedule.allows(cx, &self.base) => self.begin(cx),
             Phase::Polling | Phase::Storing(_) if heartbeat_due => self.poll(cx),
             _ => {}
         }

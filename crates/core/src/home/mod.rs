@@ -16,7 +16,7 @@ use plait_model::access::Right;
 use plait_model::{Container, LaneId, NodeId, Offset, SessionId};
 use plait_protocol::Error;
 use plait_protocol::early::EarlyCut;
-use plait_protocol::wire::client::{Basis, Call, Hello, Op, Reply, Request};
+use plait_protocol::wire::client::{At, Basis, Call, Hello, Op, Read, Reply, Request};
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::round::Ticket;
 
@@ -216,7 +216,14 @@ impl Home {
         let early = if let Call::ReadEarly { early, .. } = &call { Some(early.clone()) } else { None };
         match call {
             Call::Read { at, read } | Call::ReadEarly { at, read, .. } => {
-                let ticket = basis.fresh.then(|| *ticket.get_or_insert_with(|| voter.draw_ticket(cx)));
+                if let (At::Published(deps), Read::Nothing) = (&at, &read) {
+                    deps.positions.iter().chain(&basis.own).for_each(|it| cx.hasten(it.lane, it.end));
+                }
+                let ticket = match (&at, &read) {
+                    // A refresh.
+                    (At::Latest, Read::Nothing) => Some(voter.draw_ticket(cx)),
+                    _ => basis.fresh.then(|| *ticket.get_or_insert_with(|| voter.draw_ticket(cx))),
+                };
                 // The bar may pass a reader's views, and then cannot make them whole again.
                 let whole = basis.whole || principal.credential.terms.right(container) == Some(Right::Read);
                 let basis = Basis { whole, ..basis };

@@ -1,10 +1,13 @@
 //! When a writer waits for each acknowledgement, every wake-up on its path is lost time. Its home node
 //! and that node's partner then expect their next input so soon that they had better not sleep.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use plait_model::{LaneId, Offset};
 use plait_protocol::{Now, ms};
 
+use super::context::Context;
 use super::pace::Pace;
 
 /// Covers a sync on a fast disk, or the writer's next operation. On a slow disk wake-ups do not matter.
@@ -16,6 +19,23 @@ const BACKGROUND: Duration = ms(20);
 pub struct Hurry {
     own_until: Now,
     until: Now,
+    /// How far calls wait for lanes to be published, of which the keepers have yet to be told.
+    hastened: BTreeMap<LaneId, Offset>,
+}
+
+impl Context {
+    /// A call waits for a cut that takes the lane this far.
+    pub fn hasten(&mut self, lane: LaneId, end: Offset) {
+        if self.pace().hastened.is_some() && self.cuts.known.upto(lane) < end {
+            let awaited = self.load.hurry.hastened.entry(lane).or_default();
+            *awaited = end.max(*awaited);
+            self.wake_now();
+        }
+    }
+
+    pub fn take_hastened(&mut self) -> BTreeMap<LaneId, Offset> {
+        std::mem::take(&mut self.load.hurry.hastened)
+    }
 }
 
 impl Hurry {

@@ -17,12 +17,17 @@ const EFFORT: (f64, f64) = (5.0, 2.0);
 const CRAMPED: Range<f64> = 0.05..0.08;
 const CRAMPED_ROUND: Duration = ms(120);
 
+/// What a hastened round sets aside for each node at ease. That grows with the square of the load.
+const HASTENED_EACH: Duration = Duration::from_micros(100);
+
 #[derive(Clone, Copy)]
 pub struct Pace {
     /// Between a lane's batches, unless a writer is waiting for each acknowledgement.
     pub batch: Duration,
     /// Between rounds, and between a keeper's feeds, under steady load.
     pub round: Duration,
+    /// Between those that a call waits for. `None` where the site is too busy or too large for that to pay.
+    pub hastened: Option<Duration>,
     /// Between the messages of a stream of batches.
     pub ship: Duration,
     /// Between polls at a quiet site.
@@ -38,6 +43,7 @@ impl Pace {
         let effort = effort.min((EFFORT.0 * EFFORT.0 / effort).max(EFFORT.1));
         let cramp = ((cpu_share - CRAMPED.start) / (CRAMPED.end - CRAMPED.start)).clamp(0.0, 1.0);
         let by_size = Duration::from_micros(750) * nodes as u32;
+        let hastened = HASTENED_EACH.mul_f64(nodes as f64 * (bytes_per_s / EASE).clamp(1.0, 8.0).powi(2));
         let heartbeat = by_size.max(ms(80));
         Self {
             batch: ms(2).mul_f64(effort - 1.0).max(ms(8).mul_f64(cramp)),
@@ -45,6 +51,7 @@ impl Pace {
                 .max(ms(8).mul_f64(effort.powf(1.4)))
                 .clamp(CRAMPED_ROUND.mul_f64(cramp), CRAMPED_ROUND),
             ship: (by_size / 4).min(ms(40)).max(ms(5).mul_f64(effort.powf(1.4))).max(ms(100).mul_f64(cramp)),
+            hastened: (hastened <= CRAMPED_ROUND / 3).then_some(hastened),
             heartbeat,
             suspicion: heartbeat * 5,
         }
