@@ -77,8 +77,10 @@ impl Oracle {
                 } else if shown.has_at(id, path) {
                     let is_missed =
                         !placed.has(id) && !later.any(|&(_, op, it)| shown.has(op) && is_changed(it));
+                    // A rename that had not seen it may have taken away the rewrite that it lost to.
+                    let applies = || self.files.state_at(path, &shown).writers().any(|op| op == id);
                     let is_void = matches!(effect, Effect::ToFile(..))
-                        && (is_missed || self.files.is_void(path, &shown, key, id));
+                        && (is_missed || (self.files.is_void(path, &shown, key, id) && !applies()));
                     let gives = matches!(plain(effect), Effect::Append(it) | Effect::WriteAt(_, it) if !it.is_empty());
                     if !(is_void && gives && has_bytes) {
                         continue;
