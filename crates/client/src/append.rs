@@ -46,7 +46,7 @@ impl Appender {
             let pending = self.session.start(&self.path, write, data).await?;
             let key = pending.key();
             pending.await?;
-            self.session.meet_renames(&self.path).await?;
+            self.session.meet_renames_if_prompt(&self.path).await?;
             if self.has_file().await? || self.session.was_carried(&self.path, self.born, key).await? {
                 return Ok(());
             }

@@ -6,8 +6,10 @@
 mod claims;
 mod trees;
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use plait_model::{CutName, Path};
+use plait_protocol::session::{Notice, Outcome};
 use plait_protocol::wire::client::{Call, Response, Value};
 use plait_protocol::wire::locks::{Busy, Grant, LockCall, LockKey, LockKind, Ruling, Span, Tellers, Version};
 use plait_protocol::{Error, Now};
@@ -27,8 +29,8 @@ fn contended() -> Error {
     Error::Unavailable("time ran out while another session contended for the lock".into())
 }
 
-fn covers(at: CutName, cut: CutName) -> bool {
-    at.term == cut.term && at.round >= cut.round
+fn are_covered(cuts: &[CutName], marks: &[CutName]) -> bool {
+    cuts.iter().all(|cut| marks.iter().any(|at| at.term == cut.term && at.round >= cut.round))
 }
 
 impl Session {
@@ -91,9 +93,18 @@ impl Session {
     /// Gives up all of a lock but `keep`, which it must hold, once the writes so far are acknowledged. That happens
     /// even if the result is dropped.
     pub fn unlock(&self, key: LockKey, keep: Vec<Span>) -> impl Future<Output = Result<()>> + use<> {
+        self.release(key, keep, Notice::AfterWrites)
+    }
+
+    fn release(
+        &self,
+        key: LockKey,
+        keep: Vec<Span>,
+        notice: Notice,
+    ) -> impl Future<Output = Result<()>> + use<> {
         let (session, (waiter, awaited)) = (self.clone(), oneshot::channel());
         let deadline = self.deadline();
-        self.port().act(|machine, now| machine.unlock(now, key, keep, deadline, waiter));
+        self.port().act(|machine, now| machine.release(now, (key, keep), notice, deadline, waiter));
         async move { port::outcome(awaited.await).map(|_| drop(session)) }
     }
 
@@ -115,10 +126,42 @@ impl Session {
 
     /// Lets [`Self::await_announced`] find the writes so far under this path. Releasing a [`Claim`] does that too.
     pub fn announce(&self, path: &Path) -> impl Future<Output = Result<()>> + use<> {
+        self.tell(path, Notice::AfterWrites).map_ok(drop)
+    }
+
+    /// Likewise for the writes that are acknowledged. It waits for no others.
+    pub fn announce_acknowledged(&self, path: &Path) -> impl Future<Output = Result<()>> + use<> {
+        self.tell(path, Notice::Now).map_ok(drop)
+    }
+
+    fn tell(&self, path: &Path, notice: Notice) -> impl Future<Output = Result<Outcome>> + use<> {
         let (session, (waiter, awaited)) = (self.clone(), oneshot::channel());
         let (key, deadline) = (LockKey::new(LockKind::Name, path), self.deadline());
-        self.port().act(|machine, now| machine.announce(now, key, deadline, waiter));
-        async move { port::outcome(awaited.await).map(|_| drop(session)) }
+        self.port().act(|machine, now| machine.announce(now, key, notice, deadline, waiter));
+        async move { port::outcome(awaited.await).inspect(|_| drop(session)) }
+    }
+
+    /// Waits until no other session may be moving `name`, and makes later views have the moves so far. True if a read
+    /// that began with this call may lack one. If it `announces`, each voter first takes that in.
+    pub(crate) async fn outwait_moves(&self, name: &Path, announces: bool) -> Result<bool> {
+        let (key, marks) = (LockKey::new(LockKind::Name, name), self.port().inspect(Machine::marks));
+        let (deadline, mut attempts) = (self.deadline(), 0);
+        loop {
+            let response = if !announces {
+                self.call(Call::Lock(LockCall::Test(key, Span::IN_PLACE))).await?
+            } else if let Outcome::Response(response) = self.tell(name, Notice::Testing).await? {
+                *response
+            } else {
+                return Err(unexpected());
+            };
+            if let Ruling::Yes { enough } = ruling(response)? {
+                return Ok(!are_covered(&enough, &marks));
+            } else if self.port().now() >= deadline {
+                return Err(Error::Unavailable(format!("another session is still moving {name:?}")));
+            }
+            self.back_off(attempts).await?;
+            attempts += 1;
+        }
     }
 
     /// Makes later views have all that the site's other sessions have announced under this path. True if a read that
@@ -152,7 +195,7 @@ impl Session {
                 else {
                     return Ok(None);
                 };
-                Ok(Some(!enough.iter().all(|&cut| marks.iter().any(|&at| covers(at, cut)))))
+                Ok(Some(!are_covered(&enough, &marks)))
             };
             session.persist(look).await
         }

@@ -204,7 +204,9 @@ impl Session {
             from[..slash(from)] == to[..slash(to)] && slash(from) < from.len() && slash(to) < to.len();
         if is_beside {
             let [from, to] = given;
-            let mut rename = Rename::claim(self, from, to, RenameRules::default()).await?;
+            let mut rename =
+                Rename::claim(self, from, to, RenameRules { reads_ahead: true, ..RenameRules::default() })
+                    .await?;
             // A link may lead to `to`.
             let mut is_link = false;
             let unless_link = |stat: &Stat| {

@@ -68,6 +68,14 @@ impl Relocation {
     }
 }
 
+/// It fixes the view, and is all that a file needs.
+struct FirstRead {
+    view: Reader,
+    layout: Option<File>,
+    /// [`Freight::losses`], from before it.
+    losses: u32,
+}
+
 /// The edits of one atomic change.
 #[derive(Default)]
 struct Plan {
@@ -359,17 +367,29 @@ impl Session {
         each: impl FnMut(&Stat) -> Result<()>,
     ) -> Result<Option<OrderKey>> {
         drop(self.0.gate.take_turn([Path::dir(from)?, Path::dir(to)?]).await);
-        let Some(pending) = self.start_relocating(async { Ok(false) }, [from, to], kind, each).await? else {
+        let Some(pending) = self.start_relocating(async { Ok(()) }, None, [from, to], kind, each).await?
+        else {
             return Ok(None);
         };
         let key = pending.key();
         pending.await.map(|()| Some(key))
     }
 
-    /// `news` goes on beside the first read, and says whether that must be repeated.
+    fn is_writing_at(&self, ends: &[Path; 2]) -> bool {
+        self.port().inspect(|machine| machine.paths_under_way().any(|path| gate::touches(ends, path)))
+    }
+
+    async fn read_ends(&self, [from, to]: [Path; 2]) -> Result<FirstRead> {
+        let (losses, mut view) = (self.port().inspect(|machine| machine.losses()), self.latest());
+        let layout = view.request_file(Read::PlainLayout { from, to }).await?;
+        Ok(FirstRead { view, layout, losses })
+    }
+
+    /// `check` goes on beside the first read, unless that was made `ahead`.
     async fn start_relocating(
         &self,
-        news: impl Future<Output = Result<bool>>,
+        check: impl Future<Output = Result<()>>,
+        ahead: Option<FirstRead>,
         [from, to]: [&[u8]; 2],
         kind: Relocation,
         mut each: impl FnMut(&Stat) -> Result<()>,
@@ -379,19 +399,13 @@ impl Session {
         let ends = [from.clone(), to.clone()];
         let _hold = self.0.gate.hold(ends.clone()).await;
         // The view must have the session's writes there, or a pipelined one would stay behind.
-        if self.port().inspect(|machine| machine.paths_under_way().any(|path| gate::touches(&ends, path))) {
+        if ahead.is_none() && self.is_writing_at(&ends) {
             self.port().drain(self.0.timeout).await?;
         }
-        let losses = self.port().inspect(|machine| machine.losses());
+        let read = async { if let Some(read) = ahead { Ok(read) } else { self.read_ends(ends).await } };
+        let ((), FirstRead { view, layout, losses }, ()) =
+            futures::try_join!(check, read, self.learn_time())?;
         let mut blank = Plan { losses, links: Links::new(from.clone(), to.clone()), ..Plan::default() };
-        let mut view = self.latest();
-        let read = Read::PlainLayout { from: from.clone(), to: to.clone() };
-        let (is_behind, mut layout, ()) =
-            futures::try_join!(news, view.request_file(read.clone()), self.learn_time())?;
-        if is_behind {
-            view = self.latest();
-            layout = view.request_file(read).await?;
-        }
         let mut whole = match layout {
             // Only the shards that own the two paths have been asked.
             Some(file) if from != to => {

@@ -443,9 +443,10 @@ impl Filesystem for Kernel {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let files = self.files.clone();
+        let (files, is_last_try) = (self.files.clone(), self.retries.end(request.pid()).is_some());
         change!(self, request, reply, |volume, name| {
-            let (node, file) = volume.clone().create(parent.0, &name, mode.bits(), open_flags(flags)).await?;
+            let (node, file) =
+                volume.clone().create(parent.0, &name, mode.bits(), open_flags(flags), is_last_try).await?;
             let node = volume.give_to(User { uid, gid }, node, true).await?;
             Ok((node, replies::file_flags(&file), files.add(file)))
         });

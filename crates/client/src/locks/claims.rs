@@ -10,13 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use plait_model::{Attrs, CutName, Path, path};
+use plait_model::{Attrs, Cut, CutName, Path, path};
+use plait_protocol::session::Notice;
 use plait_protocol::wire::client::{At, Call, Read, Response, Value};
 use plait_protocol::wire::locks::{Grant, LockKey, LockKind, Ruling, Span};
 use plait_protocol::{Error, Now};
 
 use super::trees::{Share, Whole};
-use super::{contended, covers, ruling};
+use super::{are_covered, contended, ruling};
 use crate::port::{Machine, unexpected};
 use crate::{Result, Session};
 
@@ -101,10 +102,10 @@ impl Part {
         }
     }
 
-    fn release(self) -> BoxFuture<'static, Result<()>> {
+    fn release(self, notice: Notice) -> BoxFuture<'static, Result<()>> {
         match self {
-            Self::Name(name) => name.session.unlock(name.grant.key, Vec::new()).boxed(),
-            Self::Share(share) => share.release(),
+            Self::Name(name) => name.session.release(name.grant.key, Vec::new(), notice).boxed(),
+            Self::Share(share) => share.release(notice),
             Self::Whole(whole) => whole.release().boxed(),
         }
     }
@@ -136,13 +137,28 @@ impl Claim {
 
     /// Succeeds only if nobody else has had the right in the meantime. The claim of one name also does if its change stands.
     pub async fn release(self) -> Result<()> {
+        self.end(Notice::AfterWrites).await
+    }
+
+    /// Likewise, for a holder whose writes are acknowledged. It waits for no others of the session.
+    pub async fn release_acknowledged(self) -> Result<()> {
+        self.end(Notice::Now).await
+    }
+
+    async fn end(self, notice: Notice) -> Result<()> {
         let creates =
             self.parts.iter().any(|it| matches!(it, Part::Name(name) if name.span == Span::whole(true)));
-        let released = join_all(self.parts.into_iter().map(Part::release).collect::<Vec<_>>()).await;
+        let released =
+            join_all(self.parts.into_iter().map(|part| part.release(notice)).collect::<Vec<_>>()).await;
         match (released.into_iter().collect(), &self.pass) {
             (Err(Error::LockLost), Some(Pass(session, path))) => session.confirm_change(path, creates).await,
             (released, _) => released,
         }
+    }
+
+    /// Whether a read at this cut has what the earlier holders wrote.
+    pub(crate) fn is_met_by(&self, cut: &Cut) -> bool {
+        self.enough.iter().all(|&name| cut.covers_name(name))
     }
 
     fn for_writes_to(mut self, session: &Session, name: &Path) -> Self {
@@ -152,7 +168,7 @@ impl Claim {
     }
 
     fn is_covered_by(&self, marks: &[CutName]) -> bool {
-        !marks.is_empty() && self.enough.iter().all(|&cut| marks.iter().any(|&at| covers(at, cut)))
+        !marks.is_empty() && are_covered(&self.enough, marks)
     }
 }
 
@@ -180,7 +196,7 @@ impl Session {
     }
 
     /// `beside` goes on during each attempt, and can fail the claim. Its last result comes with that.
-    async fn acquire_beside<T, F: Future<Output = Result<T>>>(
+    pub(crate) async fn acquire_beside<T, F: Future<Output = Result<T>>>(
         &self,
         Wants(wants): Wants,
         timeout: Duration,
@@ -221,8 +237,18 @@ impl Session {
     /// Fails with [`Error::Exists`] if there is something at `path`. Waits while another caller has a claim to it, or is
     /// moving a directory above it.
     pub async fn claim(&self, path: impl AsRef<[u8]>) -> Result<Claim> {
-        self.check_writable()?;
         let path = &Path::file(path)?;
+        Ok(self.claim_vacant(path, Span::whole(true)).await?.for_writes_to(self, path))
+    }
+
+    /// Like [`Self::claim`], for a file that need not be the only one made there. It does not wait for an early session
+    /// or an absent node, and no write fails if it is lost.
+    pub async fn claim_loosely(&self, path: &Path) -> Result<Claim> {
+        self.claim_vacant(path, Span::CREATION).await
+    }
+
+    async fn claim_vacant(&self, path: &Path, span: Span) -> Result<Claim> {
+        self.check_writable()?;
         let look = || async {
             let read = Read::Stat(vec![path.clone()]);
             match self.call(Call::Read { at: At::Latest, read }).await? {
@@ -232,7 +258,7 @@ impl Session {
             }
         };
         // The look does not wait for the grant, since its cut is nearly always late enough.
-        let wants = Wants::default().name(path, Span::whole(true));
+        let wants = Wants::default().name(path, span);
         let moves = self.0.trees.moves();
         let (claim, looked_at) = self.acquire_beside(wants, self.0.timeout, look).await?;
         // A share may have been asked for after the look, and after a directory's rename by this session.
@@ -240,7 +266,7 @@ impl Session {
         if !claim.is_covered_by(looked_at.as_slice()) {
             look().await?;
         }
-        Ok(claim.for_writes_to(self, path))
+        Ok(claim)
     }
 
     /// Like [`Self::claim`], whatever is at the path. Later views have what earlier holders put there, as far as the

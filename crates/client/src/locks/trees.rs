@@ -13,6 +13,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use plait_model::CutName;
 use plait_protocol::Now;
+use plait_protocol::session::Notice;
 use plait_protocol::wire::locks::{LEASE, LockKey, Span};
 use tokio::sync::Notify;
 
@@ -143,15 +144,18 @@ impl Share {
     }
 
     /// Fails if the lock has been lost.
-    pub fn release(mut self) -> BoxFuture<'static, Result<()>> {
+    pub fn release(mut self, notice: Notice) -> BoxFuture<'static, Result<()>> {
         let (session, key, since) = (self.session.clone(), self.key, self.since.unwrap_or_default());
-        if let Some(unlocking) = self.leave() {
+        // Nobody can have ended a younger one.
+        let young_until = since + LEASE / 10;
+        if notice == Notice::Now && session.port().now() < young_until {
+            return std::future::ready(session.check_lock(key)).boxed();
+        } else if let Some(unlocking) = self.leave() {
             return unlocking.boxed();
         }
         let confirming = async move {
             session.port().drain(session.0.timeout).await?;
-            // Nobody can have ended a younger one.
-            let is_young = session.port().now() < since + LEASE / 10;
+            let is_young = session.port().now() < young_until;
             if is_young { session.check_lock(key) } else { session.confirm_lock(key).await }
         };
         confirming.boxed()

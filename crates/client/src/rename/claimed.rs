@@ -1,7 +1,7 @@
 //! The rename that mounts, Python and the command share. It is ordered with every claimed change of name at the site.
 //!
 //! Its caller takes turns with it: after [`Rename::claim`] or [`Rename::recover`] the caller checks whatever else
-//! must hold, and then calls [`Rename::commit`].
+//! must hold, and then calls [`Rename::commit`]. Once it is done, [`Rename::finish`] tells the site.
 
 use futures::future::try_join_all;
 use plait_model::query::Stat;
@@ -10,8 +10,8 @@ use plait_protocol::Error;
 use plait_protocol::wire::locks::Span;
 use tokio::runtime::Handle;
 
-use super::Relocation;
 use super::writers::{PATIENCE, if_prompt, outermost};
+use super::{FirstRead, Relocation};
 use crate::locks::Wants;
 use crate::port::unexpected;
 use crate::{Claim, Result, Session};
@@ -26,6 +26,8 @@ pub struct RenameRules {
     /// session's inputs have yet to arrive. Otherwise it takes those writes for another site's, except
     /// an early session's change to either name of a directory.
     pub is_patient: bool,
+    /// The caller neither writes nor reads at the two paths from the claim to the commit. So those can be read beside the claim.
+    pub reads_ahead: bool,
 }
 
 pub enum Renamed {
@@ -42,7 +44,7 @@ struct Sent {
     first: Stat,
 }
 
-/// A rename under way. It holds its claim until it is done or dropped.
+/// A rename under way. It holds its claim until it is finished or dropped.
 pub struct Rename {
     session: Session,
     from: Path,
@@ -52,6 +54,7 @@ pub struct Rename {
     /// The site's one right to rename hard links. Two names that moved at once would each tell the other's old path.
     links: Option<Claim>,
     sent: Vec<Sent>,
+    ahead: Option<FirstRead>,
 }
 
 impl Rename {
@@ -60,8 +63,16 @@ impl Rename {
     pub async fn claim(session: &Session, from: Path, to: Path, rules: RenameRules) -> Result<Self> {
         session.check_writable()?;
         let (from, to) = (Path::file(from)?, Path::file(to)?);
-        let mut rename =
-            Self { session: session.clone(), from, to, rules, claim: None, links: None, sent: Vec::new() };
+        let mut rename = Self {
+            session: session.clone(),
+            from,
+            to,
+            rules,
+            claim: None,
+            links: None,
+            sent: Vec::new(),
+            ahead: None,
+        };
         rename.acquire().await.map(|()| rename)
     }
 
@@ -84,12 +95,24 @@ impl Rename {
             if rules.is_dir { names.tree(from).tree(to) } else { names }
         };
         let patience = if is_patient { timeout } else { PATIENCE.min(timeout / 2) };
-        self.claim = Some(match session.acquire(wants(Span::RESERVATION), patience).await {
+        let (ends, moves) = ([from.clone(), to.clone()], session.0.trees.moves());
+        let reads_ahead = rules.reads_ahead && !rules.is_dir && !rules.is_exclusive && !session.is_early();
+        let read = || async {
+            let is_quiet = reads_ahead && !session.is_writing_at(&ends);
+            Ok(if is_quiet { session.read_ends(ends.clone()).await.ok() } else { None })
+        };
+        let (claim, ahead) = match session.acquire_beside(wants(Span::RESERVATION), patience, read).await {
             Err(Error::Unavailable(_)) if !is_patient => {
-                session.acquire(wants(Span::PROMPT_RESERVATION), timeout - patience).await?
+                (session.acquire(wants(Span::PROMPT_RESERVATION), timeout - patience).await?, None)
             }
-            claim => claim?,
-        });
+            acquired => acquired?,
+        };
+        // No grant tells of the session's own moves of directories.
+        let is_current = |read: &FirstRead| {
+            read.view.view().is_some_and(|view| claim.is_met_by(&view.cut))
+                && session.0.trees.moves() == moves
+        };
+        (self.ahead, self.claim) = (ahead.filter(is_current), Some(claim));
         // No panel knows the names in a directory.
         match self.rules {
             RenameRules { is_dir: false, .. } => Ok(()),
@@ -122,7 +145,7 @@ impl Rename {
         }
         match self.write(Relocation::Rename, &mut each).await? {
             Some(renamed) => Ok(renamed),
-            None => self.finish(None).await,
+            None => Ok(Renamed::Done(None)),
         }
     }
 
@@ -153,17 +176,8 @@ impl Rename {
         mut each: impl FnMut(&Stat) -> Result<()>,
         needs_links: &mut bool,
     ) -> Result<Option<Renamed>> {
-        let (session, mut first) = (&self.session, None);
-        // It is made here, so that it speaks of a read that begins here.
-        let look = (!self.rules.is_dir).then(|| session.await_announced_promptly(&self.from));
-        let news = async {
-            let look = async { futures::future::OptionFuture::from(look).await.unwrap_or(Ok(false)) };
-            let check = async || if kind == Relocation::Rename { self.check_ends().await } else { Ok(()) };
-            match futures::join!(look, check()) {
-                (Ok(true), _) => check().await.map(|()| true),
-                (is_behind, checked) => checked.and(is_behind),
-            }
-        };
+        let (ahead, session, mut first) = (self.ahead.take(), &self.session, None);
+        let check = async { if kind == Relocation::Rename { self.check_ends().await } else { Ok(()) } };
         let note = |stat: &Stat| {
             if self.links.is_none() && stat.ties.names().iter().any(|name| name.below(&self.from).is_none()) {
                 *needs_links = true;
@@ -173,7 +187,7 @@ impl Rename {
             each(stat)
         };
         let ends = [self.from.as_bytes(), self.to.as_bytes()];
-        let outcome = match session.start_relocating(news, ends, kind, note).await {
+        let outcome = match session.start_relocating(check, ahead, ends, kind, note).await {
             _ if *needs_links => return Ok(None),
             Ok(None) => return Ok(None),
             Ok(Some(pending)) => {
@@ -184,7 +198,7 @@ impl Rename {
             Err(error) => Err(error),
         };
         match outcome {
-            Ok(key) => self.finish(Some(key)).await.map(Some),
+            Ok(key) => Ok(Some(self.done(key))),
             // A lost lock on a file refuses every write until its holder gives it up.
             Err(Error::LockLost) if self.session.confirm_locks().await.is_ok() => {
                 Ok(Some(Renamed::Interrupted))
@@ -202,7 +216,7 @@ impl Rename {
     /// Claims the names again, and finds out what became of the rename. It is done if it took effect, and otherwise still
     /// [`Renamed::Interrupted`], for the caller to check and commit again.
     pub async fn recover(&mut self) -> Result<Renamed> {
-        self.claim = None;
+        (self.claim, self.rules.reads_ahead) = (None, false);
         self.acquire().await?;
         self.session.await_tree(&self.from).await?;
         for number in 0..self.sent.len() {
@@ -212,7 +226,7 @@ impl Rename {
             let found = self.session.latest().stat_many([&first.path, &target]).await?;
             let born = |end: usize| found.get(end)?.as_ref()?.lineage.born;
             if born(1) == Some(*key) {
-                return self.finish(Some(*key)).await;
+                return Ok(self.done(*key));
             } else if born(0) != first.lineage.born {
                 return Err(self.in_doubt());
             }
@@ -233,7 +247,7 @@ impl Rename {
                 done => done,
             };
         }
-        Ok(())
+        self.finish().await
     }
 
     fn in_doubt(&self) -> Error {
@@ -263,7 +277,13 @@ impl Rename {
         }
     }
 
-    async fn finish(&mut self, key: Option<OrderKey>) -> Result<Renamed> {
+    fn done(&self, key: OrderKey) -> Renamed {
+        self.end_attempts(true);
+        Renamed::Done(Some(key))
+    }
+
+    /// Ends the claim of a rename that is done, and so announces it.
+    pub async fn finish(&mut self) -> Result<()> {
         self.end_attempts(true);
         let session = self.session.clone();
         let announce = |names: Vec<Path>| {
@@ -275,12 +295,12 @@ impl Rename {
         }
         // The panels let the write through while the claim stood, so its later loss undoes nothing.
         if let Some(claim) = self.claim.take()
-            && let Err(error) = claim.release().await
+            && let Err(error) = claim.release_acknowledged().await
         {
             unless_lost(error)?;
             announce(vec![self.from.clone(), self.to.clone()]).await.map(drop).or_else(unless_lost)?;
         }
-        Ok(Renamed::Done(key))
+        Ok(())
     }
 }
 

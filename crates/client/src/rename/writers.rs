@@ -1,8 +1,8 @@
 //! Within a site, a write through an open file goes along with a rename, or its writer learns that it has not.
 //!
-//! A renamer claims the name that it moves, then looks for announced writes, and keeps the claim until it has announced
-//! the rename. A writer announces its writes, waits until nobody has a claim at or above its path, and then looks for
-//! renames. So either the renamer finds the writes or the writer finds the rename. If the site does not answer the
+//! A renamer claims the name that it moves, which shows it the announced writes, and keeps the claim until it has
+//! announced the rename. A writer announces its writes to a majority that knows of no such claim, and which shows it the
+//! earlier renames. So either the renamer finds the writes or the writer finds the rename. If the site does not answer the
 //! writer, or the renamer loses its claim, a [late file](plait_model::late) keeps the writes.
 
 use std::time::Duration;
@@ -10,8 +10,6 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use plait_model::{Path, path};
-use plait_protocol::Error;
-use plait_protocol::wire::locks::{LockKey, LockKind, Span};
 
 use crate::{Result, Session};
 
@@ -28,29 +26,32 @@ pub(super) async fn if_prompt<T>(call: impl Future<Output = Result<T>>) -> Optio
 }
 
 impl Session {
-    /// Waits for the renames of `path`, and of the directories above it, that other sessions have under way. Any
-    /// later one takes along what this session had announced there before the call.
+    /// Waits for the renames of `path`, and of the directories above it, that other sessions have under way.
     pub async fn outwait_renames(&self, path: &Path) -> Result<()> {
-        let deadline = self.port().now().saturating_add(self.0.timeout);
-        let outwait = |name: Path| async move {
-            let (key, mut attempts) = (LockKey::new(LockKind::Name, &name), 0);
-            while self.test_lock(key, Span::whole(false)).await?.is_some() {
-                if self.port().now() >= deadline {
-                    return Err(Error::Unavailable(format!("another session is still moving {name:?}")));
-                }
-                self.back_off(attempts).await?;
-                attempts += 1;
-            }
-            Ok(())
-        };
-        let above = path::ancestors(path.as_bytes()).filter_map(|dir| Path::file(dir).ok());
-        try_join_all(above.chain([path.clone()]).map(outwait)).await.map(drop)
+        futures::try_join!(self.outwait_moves(path, false), self.outwait_moves_above(path)).map(drop)
+    }
+
+    async fn outwait_moves_above(&self, path: &Path) -> Result<bool> {
+        let above: Vec<_> = path::ancestors(path.as_bytes()).filter_map(|dir| Path::file(dir).ok()).collect();
+        let waits: Vec<_> = above.iter().map(|dir| self.outwait_moves(dir, false)).collect();
+        Ok(try_join_all(waits).await?.contains(&true))
     }
 
     /// For a writer of `path`: tells renamers of its writes, and makes later views have the renames that missed them.
-    pub(crate) async fn meet_renames(&self, path: &Path) -> Result<()> {
+    /// True if a read that began with this call may lack one of those.
+    pub async fn meet_renames(&self, path: &Path) -> Result<bool> {
+        // A directory's renamer finds all that was acknowledged before it had its claim.
+        let above = async {
+            self.port().drain(self.0.timeout).await?;
+            self.outwait_moves_above(path).await
+        };
+        futures::try_join!(self.outwait_moves(path, true), above).map(|(own, above)| own || above)
+    }
+
+    /// Likewise, with early sessions' renames, but it does without a panel that is slow.
+    pub(crate) async fn meet_renames_if_prompt(&self, path: &Path) -> Result<()> {
         if if_prompt(self.announce(path)).await.is_some() {
-            self.outwait_renames(path).await?;
+            self.meet_renames(path).await?;
             let look = |name| self.await_announced(name).or_else(|_| self.await_announced_promptly(name));
             if_prompt(try_join_all([path, &outermost(path)].map(look))).await;
         }

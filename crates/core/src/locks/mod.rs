@@ -9,6 +9,7 @@ mod panels;
 mod passages;
 mod poll;
 mod polls;
+mod recent;
 mod recovery;
 mod table;
 mod voter;
@@ -32,6 +33,7 @@ pub use self::fence::Turn;
 use self::panels::Panels;
 use self::passages::{Ends, Passages};
 use self::polls::{Asker, Decision, Polls};
+use self::recent::Recent;
 use self::voter::LockVoter;
 use crate::lane::roundup::{GIVE_UP_AFTER, Roundup};
 use crate::round::voter::Voter;
@@ -69,6 +71,7 @@ pub struct Locks {
     calls: BTreeMap<Caller, Stage>,
     fences: BTreeMap<ConnId, (Holder, Fence)>,
     passages: Passages,
+    recent: Recent,
 }
 
 fn lock_of((session, container): &Holder, key: LockKey) -> (LockId, SessionId) {
@@ -86,8 +89,8 @@ fn rule(cx: &mut Context, caller: Caller, ruling: Ruling) {
 
 impl Locks {
     pub fn new(cx: &Context) -> Self {
-        let (panels, polls, calls, fences, passages) = Default::default();
-        Self { panels, voter: LockVoter::new(cx), polls, calls, fences, passages }
+        let (panels, polls, calls, fences, passages, recent) = Default::default();
+        Self { panels, voter: LockVoter::new(cx), polls, calls, fences, passages, recent }
     }
 
     fn panels(&mut self, cx: &mut Context) -> Arc<Panels> {
@@ -148,7 +151,9 @@ impl Locks {
             }
             LockCall::Tell(key, mut telling) => {
                 telling.unasked_until = tame(cx, voter, telling.unasked_until);
-                wanting = telling.want.map(|_| (basis.fresh.then(|| voter.draw_ticket(cx)), basis));
+                self.recent.note(cx.now(), caller.0, key, &telling);
+                wanting = (telling.want.is_some() || telling.tests)
+                    .then(|| (basis.fresh.then(|| voter.draw_ticket(cx)), basis));
                 (key, Question::Tell { telling, expired: Vec::new() })
             }
             LockCall::Check(grant) => {
@@ -158,7 +163,11 @@ impl Locks {
                 wanting = Some((basis.fresh.then(|| voter.draw_ticket(cx)), basis));
                 (key, Question::Look(tellers))
             }
-            LockCall::Test(key, span) => (key, Question::Test(span)),
+            LockCall::Test(key, span) => {
+                wanting =
+                    (key.kind == LockKind::Name).then(|| (basis.fresh.then(|| voter.draw_ticket(cx)), basis));
+                (key, Question::Test(span))
+            }
         };
         let panels = self.panels(cx);
         let wanting = wanting.map(|(ticket, basis)| (basis, ticket, holder.1.clone()));
@@ -202,6 +211,10 @@ impl Locks {
             Turn::Write(op) if op.locks.len() > 2 * MOST_LOCKS => {
                 let reason = format!("a write may name {} locks", 2 * MOST_LOCKS);
                 Turn::Refuse(op, Refusal::anywhere(Error::Invalid(reason)))
+            }
+            Turn::Write(mut op) => {
+                self.recent.strike(cx.now(), conn, &mut op);
+                Turn::Write(op)
             }
             turn => turn,
         };
@@ -337,6 +350,7 @@ impl Locks {
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
+        self.recent.tick(cx.now());
         if self.panels.is_some() || cx.doubt().is_none() {
             let panels = self.panels(cx);
             self.voter.tick(cx, &panels, voter);

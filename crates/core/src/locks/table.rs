@@ -33,6 +33,8 @@ pub struct Table {
     entries: BTreeMap<(LockId, SessionId), Entry>,
     /// Those that may have passages.
     passing: BTreeSet<(LockId, SessionId)>,
+    /// Those on trees that are more than a share. Sharers need look at no others, however many they are.
+    movers: BTreeSet<(LockId, SessionId)>,
     /// The time for which the node has run. A pause of its own expires nobody.
     pub clock: Now,
     /// The number of the next roundup to begin, of the last that has ended, and of the last that is needed.
@@ -58,6 +60,33 @@ impl Table {
         all.map(|(&(_, other), entry)| (other, entry)).filter(move |(other, _)| *other != session)
     }
 
+    /// The entries that can matter to one who wants this, with its own.
+    fn rivals(&self, lock: LockId, want: Span) -> impl Iterator<Item = (SessionId, &Entry)> {
+        let (keys, shares) =
+            ((lock, 0)..=(lock, SessionId::MAX), (lock.0, want) == (LockKind::Tree, Span::whole(false)));
+        let movers =
+            shares.then(|| self.movers.range(keys.clone()).filter_map(|key| self.entries.get_key_value(key)));
+        let all = (!shares).then(|| self.entries.range(keys));
+        movers
+            .into_iter()
+            .flatten()
+            .chain(all.into_iter().flatten())
+            .map(|(&(_, session), entry)| (session, entry))
+    }
+
+    /// Follows each change that another node asks for.
+    fn note_mover(&mut self, key @ ((kind, _), _): (LockId, SessionId)) {
+        let moves = |Entry { hold, .. }: &Entry| {
+            hold.spans.iter().any(|span| span.exclusive)
+                || hold.was_alone
+                || hold.wrote.is_some()
+                || hold.expired.is_some()
+        };
+        if kind == LockKind::Tree && self.entries.get(&key).is_some_and(moves) {
+            self.movers.insert(key);
+        }
+    }
+
     fn knows(&self, lock: LockId, session: SessionId, granted: Version) -> bool {
         let grants = self.entries.get(&(lock, session)).and_then(|entry| entry.hold.grants);
         grants.is_some_and(|(first, last)| (first..=last).contains(&granted))
@@ -67,10 +96,17 @@ impl Table {
         match question {
             Question::Tell { telling, expired } => {
                 expired.into_iter().for_each(|(other, version)| self.expire(lock, other, version));
-                self.tell(lock, session, telling)
+                let (tests, verdict) =
+                    (telling.tests && telling.want.is_none(), self.tell(lock, session, telling));
+                self.note_mover((lock, session));
+                match verdict {
+                    Verdict::Yes(_) if tests => self.test(lock, session, Span::IN_PLACE),
+                    verdict => verdict,
+                }
             }
             Question::Adopt(telling) => {
                 self.adopt(lock, session, telling);
+                self.note_mover((lock, session));
                 Verdict::NotYet
             }
             Question::Check { granted, time, passage } if self.knows(lock, session, granted) => {
@@ -96,14 +132,15 @@ impl Table {
                 };
                 Verdict::Yes(Legacy { wrote, proof, ..Legacy::default() })
             }
-            Question::Test(span) => {
-                let conflicts = self.conflicts(lock, session, span);
-                if conflicts.is_empty() {
-                    Verdict::Yes(Legacy::default())
-                } else {
-                    Verdict::Conflicts(conflicts)
-                }
-            }
+            Question::Test(span) => self.test(lock, session, span),
+        }
+    }
+
+    fn test(&mut self, lock: LockId, session: SessionId, span: Span) -> Verdict {
+        match self.conflicts(lock, session, span) {
+            conflicts if !conflicts.is_empty() => Verdict::Conflicts(conflicts),
+            _ if lock.0 == LockKind::Name => self.vote(lock, session, Question::Look(Tellers::InReach)),
+            _ => Verdict::Yes(Legacy::default()),
         }
     }
 
@@ -185,11 +222,12 @@ impl Table {
                 closing: entry.hold.closing,
             })
         };
-        self.others(lock, session).filter_map(conflict).take(MOST_CONFLICTS).collect()
+        let others = self.rivals(lock, want).filter(|(other, _)| *other != session);
+        others.filter_map(conflict).take(MOST_CONFLICTS).collect()
     }
 
     fn tell(&mut self, lock: LockId, session: SessionId, telling: Telling) -> Verdict {
-        let Telling { version, granted, held, want, wrote, unasked_until, saved, is_early, closing } =
+        let Telling { version, granted, held, want, wrote, unasked_until, saved, is_early, closing, .. } =
             telling;
         self.settle_one((lock, session), |passage| passage.last <= saved);
         let is_known = granted.is_none_or(|granted| self.knows(lock, session, granted));
@@ -249,14 +287,19 @@ impl Table {
         if !conflicts.is_empty() {
             return Verdict::Conflicts(conflicts);
         }
-        let all = self.entries.range((lock, 0)..=(lock, SessionId::MAX)).map(|(_, entry)| entry);
-        if all.clone().any(|entry| entry.is_unsettled(self.last_roundup)) {
+        let all = || self.rivals(lock, want).map(|(_, entry)| entry);
+        // A creation also stands for a look.
+        if (self.misses_closes && (lock.0, want) == (LockKind::Name, Span::CREATION))
+            || all().any(|entry| entry.is_unsettled(self.last_roundup))
+        {
             return Verdict::NotYet;
         }
         let tellers = lock.0.tellers(want);
-        let proof = if tellers == Tellers::Proven { self.proof_for(all) } else { Proof::None };
+        let proof = if tellers == Tellers::Proven { self.proof_for(all()) } else { Proof::None };
         let mut legacy = Legacy { proof, ..Legacy::default() };
-        for (other, Entry { hold, heard, .. }) in self.others(lock, session) {
+        for (other, Entry { hold, heard, .. }) in
+            self.rivals(lock, want).filter(|(other, _)| *other != session)
+        {
             let is_awaited = tellers != Tellers::NotEarly || !hold.is_early || hold.was_alone;
             legacy.wrote.extend(hold.wrote.filter(|_| is_awaited));
             legacy.time = legacy.time.max(hold.time);
@@ -290,6 +333,7 @@ impl Table {
             entry.expire(version);
             self.lose_track((lock, session));
         }
+        self.note_mover((lock, session));
     }
 
     /// Takes over what another voter knows.
@@ -310,6 +354,7 @@ impl Table {
             (hold.grants, hold.spans) = (None, Vec::new());
         }
         entry.need(proof, number);
+        self.note_mover((lock, session));
         passages.into_iter().for_each(|passage| self.pass(lock, session, passage));
     }
 
@@ -366,6 +411,7 @@ impl Table {
             expired -= usize::from(is_excess);
             entry.hold.expired.is_some() && !is_excess
         });
+        self.movers.retain(|key| self.entries.contains_key(key));
         abandoned.into_iter().for_each(|key| self.lose_track(key));
     }
 }

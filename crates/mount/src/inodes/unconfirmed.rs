@@ -17,6 +17,8 @@ pub struct Unconfirmed {
     written: Seq,
     /// Other mounts' opens wait for the operations up to here.
     announced: Seq,
+    /// Any rename that missed one of those up to here is in the session's view.
+    met: Seq,
     /// Those up to here were followed by an `fsync`, a `close` or an unlock, so others may do with it as they like.
     handed_over: Seq,
     /// The last one that a full site would refuse, and so take back what `stat` showed.
@@ -45,6 +47,7 @@ impl Default for Unconfirmed {
         Self {
             written: 0,
             announced: 0,
+            met: 0,
             handed_over: 0,
             filled: 0,
             refused: None,
@@ -142,6 +145,17 @@ impl Unconfirmed {
 
     pub fn announce(&mut self, written: Seq) {
         self.announced = written.max(self.announced);
+    }
+
+    /// They are announced too.
+    pub fn meet(&mut self, written: Seq) {
+        self.announce(written);
+        self.met = written.max(self.met);
+    }
+
+    /// Whether a rename that the session has not seen may have missed one of its writes.
+    pub fn may_miss_a_rename(&self) -> bool {
+        self.is_amended && self.refused.is_none() && self.met < self.written
     }
 
     pub fn hand_over(&mut self, written: Seq) {

@@ -28,11 +28,24 @@ struct Holding {
     /// Whether the call with the present version asks for more.
     wants: bool,
     is_lost: bool,
+    /// It last asked for a [`Span::CREATION`].
+    is_creation: bool,
     /// Where its writes ended at its last release. A renewal may be the first that a voter hears of that.
     wrote: Option<Position>,
     due: Now,
     unasked_until: Time,
     closing: Option<Version>,
+}
+
+/// When a release or an announcement goes to the panel, and what it asks there.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Notice {
+    /// Once the writes so far are settled.
+    AfterWrites,
+    /// Likewise, and it [tests](Telling::tests).
+    Testing,
+    /// At once, since the writes that it is about are acknowledged.
+    Now,
 }
 
 struct Release<W> {
@@ -42,6 +55,8 @@ struct Release<W> {
     after: Seq,
     /// The close that it has all the effects of.
     closed: Option<Version>,
+    /// See [`Telling::tests`].
+    tests: bool,
     deadline: Now,
     /// `None` once its time is up. The release still takes place.
     waiter: Option<W>,
@@ -111,7 +126,9 @@ impl<W> Locks<W> {
             let above = path::ancestors(edit.path.as_bytes()).filter_map(|dir| Path::dir(dir).ok());
             let upwards: Vec<_> = [edit.path.clone()].into_iter().chain(above).collect();
             let names = upwards.iter().take(if is_rename { usize::MAX } else { 1 });
-            let asks = |(_, claim): &(_, &Holding)| is_rename || claim.is_lost || time > claim.unasked_until;
+            let asks = |(_, claim): &(_, &Holding)| {
+                !claim.is_creation && (is_rename || claim.is_lost || time > claim.unasked_until)
+            };
             let names: Vec<_> = names.filter_map(|name| holding(LockKind::Name, name)).filter(asks).collect();
             if !names.is_empty() {
                 claims.extend(
@@ -131,7 +148,8 @@ impl<W> Locks<W> {
     /// The grants of the claim under which the operation `seq` changes `path`, if any.
     pub fn claim_of(&self, path: &Path, seq: Seq) -> Vec<Grant> {
         let grant = |key| {
-            let holding = self.holdings.get(&key).filter(|holding| holding.since < seq)?;
+            let holding =
+                self.holdings.get(&key).filter(|holding| holding.since < seq && !holding.is_creation)?;
             Some(Grant { key, version: holding.granted? })
         };
         let Some(name) = grant(LockKey::new(LockKind::Name, path)) else { return Vec::new() };
@@ -162,6 +180,7 @@ impl<W> Locks<W> {
             saved: 0,
             is_early: false,
             closing: *closing,
+            tests: false,
         }
     }
 
@@ -236,7 +255,7 @@ impl<W> Session<W> {
                 let clock = later(self.clock.0, now.saturating_sub(self.clock.1)).max(self.past.time());
                 let unasked_until = if key.kind == LockKind::Name { later(clock, UNASKED) } else { 0 };
                 let holding = self.locks.revise(key);
-                holding.unasked_until = unasked_until;
+                (holding.unasked_until, holding.is_creation) = (unasked_until, want == Span::CREATION);
                 (holding.wants, holding.due) = (true, now + RENEW_EVERY);
                 let is_early = self.is_early();
                 let telling =
@@ -265,20 +284,29 @@ impl<W> Session<W> {
 
     /// Gives up all of a lock but `keep`, which it holds, once the writes so far are settled.
     pub fn unlock(&mut self, now: Now, key: LockKey, keep: Vec<Span>, deadline: Now, waiter: W) {
+        self.release(now, (key, keep), Notice::AfterWrites, deadline, waiter);
+    }
+
+    /// Likewise, when `notice` says.
+    pub fn release(
+        &mut self,
+        now: Now,
+        (key, keep): (LockKey, Vec<Span>),
+        notice: Notice,
+        deadline: Now,
+        waiter: W,
+    ) {
         let keep = self.locks.within_limit(key, keep);
         let Some(holding) = self.locks.holdings.get_mut(&key) else {
             let result = self.ended.clone().map_or(Ok(Outcome::Acknowledged(None)), Err);
             return self.events.push_back(Event::Done(waiter, result));
         };
-        let (was, after) = (std::mem::replace(&mut holding.held, keep), self.outbox.last().unwrap_or(0));
-        self.locks.releases.push_back(Release {
-            key,
-            was,
-            after,
-            closed: None,
-            deadline,
-            waiter: Some(waiter),
-        });
+        let (was, tests) = (std::mem::replace(&mut holding.held, keep), notice == Notice::Testing);
+        let release = Release { key, was, after: 0, closed: None, tests, deadline, waiter: Some(waiter) };
+        match notice {
+            Notice::Now => self.locks.releases.push_front(release),
+            _ => self.locks.releases.push_back(Release { after: self.outbox.last().unwrap_or(0), ..release }),
+        }
         self.release_locks(now);
     }
 
@@ -304,6 +332,7 @@ impl<W> Session<W> {
                 was,
                 after: 0,
                 closed,
+                tests: false,
                 deadline,
                 waiter: Some(waiter),
             });
@@ -311,13 +340,13 @@ impl<W> Session<W> {
         }
     }
 
-    /// Tells the lock's panel where the writes so far end, once they are settled, as a release does.
-    pub fn announce(&mut self, now: Now, key: LockKey, deadline: Now, waiter: W) {
+    /// Tells the lock's panel where the writes so far end, as a release does.
+    pub fn announce(&mut self, now: Now, key: LockKey, notice: Notice, deadline: Now, waiter: W) {
         let new = || Holding { due: now + RENEW_EVERY, ..Holding::default() };
         self.begin_waiting(now);
         let holding = self.ended.is_none().then(|| self.locks.holdings.entry(key).or_insert_with(new));
         let keep = holding.map_or(Vec::new(), |holding| holding.held.clone());
-        self.unlock(now, key, keep, deadline, waiter);
+        self.release(now, (key, keep), notice, deadline, waiter);
     }
 
     /// The cuts that its next view will cover.
@@ -358,19 +387,27 @@ impl<W> Session<W> {
 
     pub(super) fn release_locks(&mut self, now: Now) {
         let first_open = self.outbox.first().unwrap_or(Seq::MAX);
-        while let Some(Release { key, was, closed, deadline, waiter, .. }) =
+        while let Some(Release { key, was, closed, tests, deadline, waiter, .. }) =
             self.locks.releases.pop_front_if(|it| it.after < first_open)
         {
             // Those who share a tree would all wait for each other's writes, so whoever moves it asks the whole site.
             // That misses an early session's, which may be held back, and for which no sharer waits.
             let tells = key.kind != LockKind::Tree || was.contains(&Span::whole(true)) || self.is_early();
+            if !tells
+                && was == [Span::whole(false)]
+                && self.locks.holdings.get(&key).is_some_and(|it| it.wants)
+            {
+                // Another caller is asking for the tree again, and its end will tell the panel.
+                self.events.extend(waiter.map(|waiter| Event::Done(waiter, Ok(Outcome::Acknowledged(None)))));
+                continue;
+            }
             let holding = self.locks.revise(key);
             if tells {
                 holding.wrote = self.past.last().filter(|_| self.outbox.has_edited);
             }
             holding.closing.take_if(|version| Some(*version) == closed);
             let deadline = if waiter.is_some() { deadline } else { Now::MAX };
-            self.tell(now, key, self.locks.telling(key), deadline, waiter);
+            self.tell(now, key, Telling { tests, ..self.locks.telling(key) }, deadline, waiter);
         }
     }
 

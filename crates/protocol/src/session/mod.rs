@@ -32,6 +32,7 @@ use self::calls::Calling;
 pub use self::leases::Lease;
 use self::leases::Leases;
 use self::locks::Locks;
+pub use self::locks::Notice;
 use self::outbox::Outbox;
 pub use self::past::{Horizon, Past};
 use self::patience::{Patience, Verdict};

@@ -44,7 +44,7 @@ impl LockKind {
     pub fn tellers(self, want: Span) -> Tellers {
         match (self, want) {
             (Self::Tree, _) if want == Span::whole(true) => Tellers::All,
-            (Self::Tree, _) | (Self::Name, Span::PROMPT_RESERVATION) => Tellers::NotEarly,
+            (Self::Tree, _) | (Self::Name, Span::PROMPT_RESERVATION | Span::CREATION) => Tellers::NotEarly,
             (Self::Name, Span::RESERVATION) => Tellers::All,
             _ => Tellers::Proven,
         }
@@ -81,9 +81,13 @@ pub struct Span {
 
 impl Span {
     /// Wanted of a name by those who remove or move it. It keeps creators away, and needs no [`Proof`].
-    pub const RESERVATION: Self = Self::new(0, 0, true);
+    pub const RESERVATION: Self = Self::new(0, 1, true);
     /// Likewise, but it does not wait for what early sessions have written there.
-    pub const PROMPT_RESERVATION: Self = Self::new(0, 1, true);
+    pub const PROMPT_RESERVATION: Self = Self::new(0, 2, true);
+    /// Wanted of a name by one who makes a file there unless there is one. Its writes do not fail if it is lost.
+    pub const CREATION: Self = Self::new(1, 1, true);
+    /// What a file's writer tests a name for. Any claim that may move the name is in its way.
+    pub const IN_PLACE: Self = Self::new(0, 0, false);
     /// Wanted of a tree by one who waits to have it alone. It is granted beside shared holds, and keeps new ones away.
     pub const INTENT: Self = Self::new(0, 0, true);
 
@@ -119,7 +123,7 @@ pub enum LockCall {
     Tell(LockKey, Telling),
     /// Whether the grant still stands. It renews the lease.
     Check(Grant),
-    /// Whether another session holds something that conflicts.
+    /// Whether another session holds something that conflicts. For a name, it is also a look at [`Tellers::InReach`].
     Test(LockKey, Span),
     /// Answered like a grant, at a cut with all that other sessions have told of their writes. It takes nothing.
     /// Those who share a tree tell nothing unless they are early, so its cut has all that the site has acknowledged, as far as the nodes that
@@ -148,6 +152,8 @@ pub struct Telling {
     pub is_early: bool,
     /// The version at which it learned of a close that may end the hold, until it knows whether that has.
     pub closing: Option<Version>,
+    /// Each voter that has taken it in then tests the name for [`Span::IN_PLACE`].
+    pub tests: bool,
 }
 
 /// What another session holds in the way of a want.

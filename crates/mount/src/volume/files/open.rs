@@ -63,33 +63,33 @@ impl Volume {
         }
     }
 
+    /// If another has just made the file, `ESTALE` has the kernel look it up and open it, unless it `is_last_try`.
     pub async fn create(
         self: Arc<Self>,
         parent: u64,
         name: &OsStr,
         mode: u16,
         flags: OFlags,
+        is_last_try: bool,
     ) -> Result<(Node, OpenFile)> {
         let _pin = self.pin_name(parent, name).await;
         let path = self.vacancy(parent, name).await?;
         let is_exclusive = flags.contains(OFlags::EXCL);
-        let claim = match is_exclusive {
-            true => Some(self.claim(parent, &path).await?),
-            false => self.hold_parent(parent, &path).await?,
+        let (claim, _parent) = match is_exclusive {
+            true => (Some(self.claim(parent, &path).await?), None),
+            false => match self.claim_loosely(parent, &path).await {
+                Err(Errno::EEXIST) if is_last_try => (None, Some(self.hold_parent(parent, &path).await?)),
+                Err(Errno::EEXIST) => return Err(Errno::ESTALE),
+                claim => (claim?, None),
+            },
         };
         let (node, file) = self.begin_file(&path, mode, flags)?;
         // Its first operation goes to whatever has the path, so what is put there after this call must sort above it.
         let written = file.written()?;
         if let Some(claim) = claim {
-            self.keep_claim(claim, is_exclusive.then_some((path, node.ino)), written);
+            self.keep_claim(claim, (path, node.ino), written, is_exclusive);
         }
-        if is_exclusive {
-            self.stamped(written).await;
-        } else {
-            self.announce_file(node.ino)
-                .await
-                .inspect_err(|_| self.state.lock().inodes.forget(node.ino, 1))?;
-        }
+        self.stamped(written).await;
         Ok((node, file))
     }
 
@@ -182,7 +182,7 @@ impl Volume {
             }
         }
         if truncates {
-            // As in `create`.
+            // It goes to whatever has the path, so what is put there after this call must sort above it.
             self.announce_file(ino).await?;
         }
         Ok(file)

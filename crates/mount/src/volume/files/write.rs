@@ -109,13 +109,8 @@ impl OpenFile {
 
     /// Saves the writes so far, and announces them, so that no rename in another mount leaves them behind.
     pub async fn sync(&self) -> Result<()> {
-        let announcing = async {
-            self.volume.stamped(self.written()?).await;
-            self.volume.settle_claim(self.ino).await;
-            self.volume.announce_file(self.ino).await
-        };
         let written = self.written()?;
-        let ((), announced) = futures::join!(self.volume.acknowledged(written), announcing);
+        let announced = self.volume.meet_renames(self.ino, written).await;
         self.check_saved().await.and(announced)?;
         self.volume.state.lock().inodes.get(self.ino).map(|inode| inode.writes.hand_over(written))
     }
@@ -125,7 +120,6 @@ impl OpenFile {
     }
 
     async fn check_saved(&self) -> Result<()> {
-        self.volume.settle_claim(self.ino).await;
         if self
             .volume
             .state
@@ -134,7 +128,6 @@ impl OpenFile {
             .get(self.ino)
             .map(|it| it.writes.is_amended() && it.writes.refused().is_none())?
         {
-            self.volume.meet_renames(self.ino).await?;
             self.volume.confirm(self.ino).await?;
         }
         self.volume.state.lock().inodes.get(self.ino)?.writes.refused().map_or(Ok(()), Err)?;

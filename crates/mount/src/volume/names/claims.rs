@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use fuser::{AccessFlags, Errno};
 use plait_client::{Claim, Path, Stat};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::cache::split;
 use crate::caller::Creation;
@@ -18,16 +18,42 @@ use crate::volume::Volume;
 /// How long a look-up's claim waits for its create.
 const UNUSED: Duration = Duration::from_millis(50);
 
-/// The claim must outlast a caller that gives up.
-pub(super) fn release_after<F>(change: F, claim: Claim) -> impl Future<Output = Result<()>> + use<F>
-where
-    F: Future<Output = Result<()>> + Send + 'static,
-{
-    let task = tokio::spawn(async move { change.await.and(claim.release().await.map_err(errno)) });
-    async { task.await.unwrap_or(Err(Errno::EIO)) }
+/// How long a new file's claim waits for its `close`. Until then no rename can miss its writes.
+const UNTIL_CLOSE: Duration = Duration::from_millis(2);
+
+/// The claim of a new file's name.
+pub(super) struct Kept {
+    /// Ends it without more ado.
+    hurry: Arc<Notify>,
+    /// Closes when it has ended.
+    ended: watch::Receiver<()>,
 }
 
 impl Volume {
+    /// Once the name `path` has come or gone by `change`, releases its claim and announces that. All of this outlasts
+    /// a caller that gives up.
+    pub(super) fn release_after<F>(
+        self: &Arc<Self>,
+        change: F,
+        claim: Claim,
+        path: &Path,
+    ) -> impl Future<Output = Result<()>> + use<F>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let (volume, path) = (self.clone(), path.clone());
+        let task = tokio::spawn(async move {
+            if let Err(errno) = change.await {
+                _ = claim.release().await;
+                return Err(errno);
+            }
+            let (released, announced) =
+                futures::join!(claim.release_acknowledged(), volume.announce_entry(&path));
+            released.map_err(errno).and(announced)
+        });
+        async { task.await.unwrap_or(Err(Errno::EIO)) }
+    }
+
     /// Gives back the claims that look-ups have made at or below `top`, which a change there would wait for.
     pub(super) fn drop_claims_ahead(&self, top: &Path) {
         self.names.ahead.lock().retain(|path, _| path != top && path.below(top).is_none());
@@ -50,10 +76,14 @@ impl Volume {
         is_dir: bool,
     ) -> Result<(Claim, Option<Stat>)> {
         self.drop_claims_ahead(path);
-        let claim =
-            if is_dir { self.session.reserve_dir(path).await } else { self.session.reserve(path).await };
-        let claim = claim.map_err(errno)?;
+        let claiming = async {
+            if is_dir { self.session.reserve_dir(path).await } else { self.session.reserve(path).await }
+        };
         self.state.lock().cache.doubt(path);
+        let claim = futures::join!(claiming, self.look(path, |_, _| ())).0.map_err(errno)?;
+        if claim.is_news() {
+            self.state.lock().cache.doubt(path);
+        }
         let (checked, found) = futures::join!(
             self.check_parent(parent, path, claim.is_news()),
             self.look(path, |_, found| found)
@@ -62,12 +92,13 @@ impl Volume {
     }
 
     async fn claim_at_site(&self, path: &Path, creation: Creation) -> plait_client::Result<Claim> {
-        match creation {
-            Creation::Plain => self.session.hold_dirs_above(path).await,
-            Creation::Exclusive => {
-                self.session.claim(path).await.inspect_err(|_| self.state.lock().cache.doubt_name(path))
-            }
-        }
+        let asked = self.now();
+        let claim = match creation {
+            Creation::Plain => self.session.claim_loosely(path).await,
+            Creation::Exclusive => self.session.claim(path).await,
+        };
+        let cache = &mut self.state.lock().cache;
+        claim.inspect(|_| cache.learn(path, None, asked)).inspect_err(|_| cache.doubt_name(path))
     }
 
     async fn claim_for(&self, parent: u64, path: &Path, creation: Creation) -> Result<Claim> {
@@ -84,12 +115,18 @@ impl Volume {
         self.claim_for(parent, path, Creation::Exclusive).await
     }
 
-    /// For a creation that need not be the only one: keeps `parent` where it is.
-    pub(in crate::volume) async fn hold_parent(&self, parent: u64, path: &Path) -> Result<Option<Claim>> {
+    /// Likewise for a creation that need not be the only one. Without close-to-open there is no claim.
+    pub(in crate::volume) async fn claim_loosely(&self, parent: u64, path: &Path) -> Result<Option<Claim>> {
         match self.names.is_close_to_open() {
             true => self.claim_for(parent, path, Creation::Plain).await.map(Some),
             false => Ok(None),
         }
+    }
+
+    /// Keeps `parent` where it is.
+    pub(in crate::volume) async fn hold_parent(&self, parent: u64, path: &Path) -> Result<Claim> {
+        let claim = self.session.hold_dirs_above(path).await.map_err(errno)?;
+        self.check_parent(parent, path, claim.is_news()).await.map(|_| claim)
     }
 
     /// Whether it has claimed `path` for the creation that follows a look-up.
@@ -104,32 +141,44 @@ impl Volume {
         true
     }
 
-    /// Keeps the claim until the operations so far are in the session, without hurrying them. The `close` of a file that
-    /// was created exclusively, which is given with its inode, fails unless the claim has held.
-    pub(in crate::volume) fn keep_claim(self: &Arc<Self>, claim: Claim, file: Option<(Path, u64)>, seq: u64) {
-        let (volume, (end, ended)) = (self.clone(), watch::channel(()));
-        self.names.claims.lock().extend(file.as_ref().map(|&(_, ino)| (ino, ended)));
+    /// Keeps a new file's claim for a moment, and then until the operations so far are acknowledged. The `close` of
+    /// one that was created exclusively fails unless the claim has held.
+    pub(in crate::volume) fn keep_claim(
+        self: &Arc<Self>,
+        claim: Claim,
+        (path, ino): (Path, u64),
+        begun: u64,
+        is_exclusive: bool,
+    ) {
+        let (volume, hurry, (end, ended)) = (self.clone(), Arc::new(Notify::new()), watch::channel(()));
+        self.names.claims.lock().insert(ino, Kept { hurry: hurry.clone(), ended });
         tokio::spawn(async move {
-            volume.sent_in_time(seq).await;
-            let Some((path, ino)) = file else { return };
+            volume.stamped(begun).await;
+            _ = tokio::time::timeout(UNTIL_CLOSE, hurry.notified()).await;
             let sent = volume.writes.progress().sent;
-            match claim.release().await {
+            let announcing = async {
+                volume.acknowledged(sent).await;
+                volume.announce_new(ino).await
+            };
+            match futures::join!(claim.release(), announcing).0 {
                 Ok(()) => {
                     let inodes = &mut volume.state.lock().inodes;
                     let is_only_name = |inode: &&mut Inode| inode.stat.path == path && inode.twins.is_empty();
-                    inodes.get(ino).into_iter().filter(is_only_name).for_each(|it| it.writes.announce(sent));
+                    inodes.get(ino).into_iter().filter(is_only_name).for_each(|it| it.writes.meet(sent));
                 }
-                Err(error) => volume.refuse(&path, crate::backlog::Witness::File(ino), error),
+                Err(error) if is_exclusive => volume.refuse(&path, crate::backlog::Witness::File(ino), error),
+                Err(_) => {}
             }
             volume.names.claims.lock().remove(&ino);
             drop(end);
         });
     }
 
-    /// Waits to hear whether the claim of a new file has held.
+    /// Ends the claim of a new file, and waits to hear whether it has held.
     pub(in crate::volume) async fn settle_claim(&self, ino: u64) {
-        let claim = self.names.claims.lock().get(&ino).cloned();
-        if let Some(mut ended) = claim {
+        let claim = self.names.claims.lock().get(&ino).map(|kept| (kept.hurry.clone(), kept.ended.clone()));
+        if let Some((hurry, mut ended)) = claim {
+            hurry.notify_one();
             let _ = ended.changed().await;
         }
     }

@@ -81,7 +81,7 @@ impl Volume {
         Ok(is_behind)
     }
 
-    pub(super) fn doubt_above(&self, path: &Path) {
+    pub(in crate::volume) fn doubt_above(&self, path: &Path) {
         let cache = &mut self.state.lock().cache;
         dirs_above(path).for_each(|dir| cache.doubt(&dir));
     }
@@ -125,10 +125,11 @@ impl Volume {
         Ok(())
     }
 
-    /// Waits for the renames at or above `path` that may have read before its writes were announced.
-    pub(in crate::volume) async fn outwait_renames(&self, path: &Path) -> Result<()> {
+    /// Announces the writes so far, and waits for the renames at or above `path` that may have missed them. True if
+    /// answers that were fetched meanwhile may lack one.
+    pub(in crate::volume) async fn meet_renames_at(&self, path: &Path) -> Result<bool> {
         let (session, path) = (self.session.clone(), path.clone());
-        self.ask_panel(|| async move { session.outwait_renames(&path).await }).await
+        self.ask_panel(|| async move { session.meet_renames(&path).await }).await
     }
 
     /// Covers the writes that the session has taken so far.
@@ -136,9 +137,9 @@ impl Volume {
         self.ask_panel(|| self.session.announce(path)).await
     }
 
-    /// Announces that the name has come or gone.
+    /// Announces that the name has come or gone, by a write that is acknowledged.
     pub(super) async fn announce_entry(&self, path: &Path) -> Result<()> {
-        self.announce(&entries_of(&parent_of(path))).await
+        self.ask_panel(|| self.session.announce_acknowledged(&entries_of(&parent_of(path)))).await
     }
 
     /// Announces a directory that has come or gone with all below it.
@@ -151,7 +152,7 @@ impl Volume {
         futures::try_join!(self.announce_bytes(ino), self.announce_new(ino)).map(drop)
     }
 
-    async fn announce_new(&self, ino: u64) -> Result<()> {
+    pub(in crate::volume) async fn announce_new(&self, ino: u64) -> Result<()> {
         let new = self
             .state
             .lock()
@@ -159,7 +160,7 @@ impl Volume {
             .get(ino)
             .map(|it| it.is_new.then(|| (it.stat.path.clone(), it.writes.begun())))?;
         let Some((path, begun)) = new else { return Ok(()) };
-        self.stamped(begun).await;
+        self.acknowledged(begun).await;
         self.announce_entry(&path).await?;
         self.state.lock().inodes.get(ino)?.is_new = false;
         Ok(())

@@ -1,11 +1,11 @@
 //! Making names.
 
 use std::ffi::OsStr;
+use std::sync::Arc;
 
 use fuser::{AccessFlags, Errno};
 use plait_client::{Attrs, Kind, Path, Stat};
 
-use super::claims::release_after;
 use crate::backlog::{Edit, Witness};
 use crate::errors::{Result, ensure};
 use crate::inodes::Link;
@@ -30,7 +30,7 @@ impl Volume {
 
     /// Makes anything but an open file. A symlink's `data` is its target.
     pub async fn make(
-        &self,
+        self: &Arc<Self>,
         parent: u64,
         name: &OsStr,
         kind: Kind,
@@ -45,8 +45,7 @@ impl Volume {
             let state = &mut *self.state.lock();
             (state.cache.predict(&path, &edit).stat, self.commit(state, &path, None, edit))
         };
-        release_after(made, claim).await?;
-        self.announce_entry(&path).await?;
+        self.release_after(made, claim, &path).await?;
         Ok(Self::adopt(&mut self.state.lock(), stat.ok_or(Errno::EIO)?))
     }
 

@@ -19,7 +19,6 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use plait_client::{Claim, Path};
-use tokio::sync::watch;
 
 pub use self::closes::Closes;
 pub use self::listing::OpenDir;
@@ -31,8 +30,8 @@ pub struct Names {
     pins: Arc<Pins>,
     /// `None` without close-to-open.
     closes: Option<Closes>,
-    /// By inode, a channel for each new file that closes when the claim of its name has ended.
-    claims: Mutex<BTreeMap<u64, watch::Receiver<()>>>,
+    /// By the inodes of new files.
+    claims: Mutex<BTreeMap<u64, claims::Kept>>,
     /// The names that look-ups have claimed for the creates that they expect.
     ahead: Mutex<BTreeMap<Path, (Instant, Creation, Claim)>>,
 }

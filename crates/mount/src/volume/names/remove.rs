@@ -6,7 +6,6 @@ use std::sync::Arc;
 use fuser::{AccessFlags, Errno};
 use plait_client::{Claim, Path, Stat};
 
-use super::claims::release_after;
 use super::pins::Pin;
 use crate::aliases;
 use crate::backlog::Edit;
@@ -50,7 +49,7 @@ impl Volume {
         self.remove(&dir, &path, claim, pin)?.await?;
         self.clear_list(ino).await;
         self.free_lost_names().await;
-        self.announce_entry(&path).await
+        Ok(())
     }
 
     pub async fn rmdir(self: &Arc<Self>, parent: u64, name: &OsStr) -> Result<()> {
@@ -75,7 +74,7 @@ impl Volume {
         // A file's listing is empty too, and other interfaces put one there without a claim.
         ensure(self.look(&path, |_, found| found).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
         self.remove(&dir, &path, claim, pin)?.await?;
-        futures::try_join!(self.announce_dir(&path), self.announce_entry(&path)).map(drop)
+        self.announce_dir(&path).await
     }
 
     /// The release of the claim announces it. The inode keeps its name until the site has taken the delete.
@@ -88,12 +87,12 @@ impl Volume {
     ) -> Result<impl Future<Output = Result<()>> + use<>> {
         let state = &mut *self.state.lock();
         self.make_explicit(state, dir)?;
-        let (deleted, volume, path) =
+        let (deleted, volume, name) =
             (self.commit(state, path, None, Edit::Delete), self.clone(), path.clone());
         let removal = async move {
             let _pin = pin;
-            deleted.await.map(|()| volume.state.lock().inodes.unlink(&path))
+            deleted.await.map(|()| volume.state.lock().inodes.unlink(&name))
         };
-        Ok(release_after(removal, claim))
+        Ok(self.release_after(removal, claim, path))
     }
 }

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{AccessFlags, Errno, RenameFlags};
+use futures::future::OptionFuture;
 use plait_client::{Error, Path, Rename, RenameRules, Renamed, Stat};
 use plait_model::OrderKey;
 use tokio::sync::oneshot;
 
 use super::pins::Pin;
 use crate::aliases;
+use crate::cache::split;
 use crate::errors::{Result, ensure, errno};
 use crate::volume::writes::Intent;
-use crate::volume::{NAME, Volume};
+use crate::volume::{NAME, State, Volume};
 
 /// How long a directory's rename first holds up the calls below it, while it waits for its claim.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
@@ -44,8 +46,9 @@ impl Volume {
     ) -> Result<()> {
         ensure(RenameFlags::RENAME_NOREPLACE.contains(flags), Errno::EINVAL)?;
         ensure(to.1.len() <= NAME, Errno::ENAMETOOLONG)?;
-        let (pin, ends, rename) =
-            self.claim_rename(from, to, flags.contains(RenameFlags::RENAME_NOREPLACE)).await?;
+        // It is not queued with the writes before it, and must not follow one that is refused.
+        let claiming = self.claim_rename(from, to, flags.contains(RenameFlags::RENAME_NOREPLACE));
+        let (pin, ends, mut rename) = futures::join!(self.drain(), claiming).1?;
         let (from, to, is_dir) = (ends.from.1.clone(), ends.to.1.clone(), ends.is_dir);
         self.prepare_rename(&ends, rename.is_news()).await?;
 
@@ -53,7 +56,7 @@ impl Volume {
         let (caller, _waiting) = oneshot::channel();
         let renaming = tokio::spawn(async move {
             let mut left_behind = self.state.lock().inodes.files_from(&from);
-            let renamed = self.commit_rename(&ends, rename, &mut left_behind, caller).await;
+            let renamed = self.commit_rename(&ends, &mut rename, &mut left_behind, caller).await;
             {
                 let (_pin, state) = (pin, &mut *self.state.lock());
                 if renamed.is_ok() {
@@ -70,8 +73,11 @@ impl Volume {
                     state.inodes.rename(&from, &to, key);
                 }
             }
-            self.free_lost_names().await;
-            futures::try_join!(self.announce_entry(&from), self.announce_entry(&to)).map(drop)
+            let other =
+                OptionFuture::from((split(&from).0 != split(&to).0).then(|| self.announce_entry(&to)));
+            let (finished, own, other, ()) =
+                futures::join!(rename.finish(), self.announce_entry(&from), other, self.free_lost_names());
+            finished.map_err(errno).and(own).and(other.unwrap_or(Ok(())))
         });
         renaming.await.unwrap_or(Err(Errno::EIO))
     }
@@ -90,7 +96,9 @@ impl Volume {
             let source = self.look(&from.1, |_, found| found).await?.ok_or(Errno::ENOENT)?;
             let is_dir = aliases::refuse(&source).map(|()| source.is_dir())?;
             [&from.1, &to.1].into_iter().for_each(|path| self.drop_claims_ahead(path));
-            let rules = RenameRules { is_dir, is_exclusive, is_patient: true };
+            let reads_ahead =
+                self.names.is_close_to_open() && self.is_at_rest(&from.1) && self.is_at_rest(&to.1);
+            let rules = RenameRules { is_dir, is_exclusive, is_patient: true, reads_ahead };
             tokio::select! {
                 rename = Rename::claim(&self.session, from.1.clone(), to.1.clone(), rules) => {
                     return Ok((pin, Ends { from, to, is_dir }, rename.map_err(errno)?));
@@ -102,6 +110,20 @@ impl Volume {
             self.session.await_site().await.map_err(errno)?;
             patience *= 2;
         }
+    }
+
+    /// Whether the mount has no write under way at the pinned path, and no file there that is open or linked.
+    fn is_at_rest(&self, path: &Path) -> bool {
+        let acknowledged = self.writes.progress().acknowledged;
+        let State { cache, inodes, .. } = &mut *self.state.lock();
+        let inode = inodes.at(path).and_then(|ino| inodes.get(ino).ok());
+        cache.written(path) <= acknowledged
+            && inode.is_none_or(|it| {
+                !it.stat.is_dir()
+                    && it.open.handles() == 0
+                    && it.twins.is_empty()
+                    && it.stat.ties.names().is_empty()
+            })
     }
 
     /// Comes between a rename's claim and its commit.
@@ -125,7 +147,13 @@ impl Volume {
             let emptied = self.look(from, |_, found| found).await?.ok_or(Errno::ENOENT)?;
             self.make_explicit(&mut self.state.lock(), &emptied)?;
         }
-        self.drain().await;
+        if (dir.last.is_none() && !dir.path.is_root())
+            || *is_dir
+            || !self.is_at_rest(from)
+            || !self.is_at_rest(to)
+        {
+            self.drain().await;
+        }
         self.admit(Intent::Change).await
     }
 
@@ -133,7 +161,7 @@ impl Volume {
     async fn commit_rename(
         &self,
         ends: &Ends,
-        mut rename: Rename,
+        rename: &mut Rename,
         left_behind: &mut BTreeMap<Path, u64>,
         mut caller: oneshot::Sender<()>,
     ) -> Result<Option<OrderKey>> {

@@ -84,23 +84,40 @@ impl Volume {
         Ok(try_join_all(asks).await.map_err(errno)?.contains(&true))
     }
 
-    /// Makes the next look at the file show the renames that its announced writes came too late for. Any other
-    /// rename finds those writes.
-    pub(in crate::volume) async fn meet_renames(&self, ino: u64) -> Result<()> {
-        // Not with the paths held, since the renamer may be waiting for a call that needs them.
-        if let Some(path) = self.path_of(ino)? {
-            self.outwait_renames(&path).await?;
-        }
-        let twins = self.twins_of(ino)?;
-        let meet = async |path: &Path| {
-            self.outwait_renames(path).await?;
-            self.catch_up(path, async {}).await
+    /// Announces the file's writes, and makes the next look at it show the renames that they came too late for. Any
+    /// other rename finds them.
+    pub(in crate::volume) async fn meet_renames(&self, ino: u64, written: u64) -> Result<()> {
+        let meeting = async {
+            self.stamped(written).await;
+            self.settle_claim(ino).await;
+            let unmet =
+                |it: &mut Inode| (it.writes.may_miss_a_rename() && it.is_named()).then(|| it.targets());
+            let Some(names) = self.state.lock().inodes.get(ino).map(unmet)? else {
+                return self.announce_file(ino).await.map(|()| Vec::new());
+            };
+            let meetings: Vec<_> = names.iter().map(|(path, _)| self.meet_renames_at(path)).collect();
+            let (are_behind, ()) = futures::try_join!(try_join_all(meetings), self.announce_new(ino))?;
+            Ok(names.into_iter().zip(are_behind).collect())
         };
-        try_join_all(twins.iter().map(meet).collect::<Vec<_>>()).await?;
-        let _pin = self.pin(ino).await;
-        let Some(path) = self.path_of(ino)? else { return Ok(()) };
-        self.state.lock().cache.doubt(&path);
-        self.catch_up(&path, self.node_or_last(ino)).await
+        // This look is nearly always late enough.
+        let looking = async {
+            self.acknowledged(written).await;
+            if self.state.lock().inodes.get(ino)?.writes.is_amended() {
+                let _pin = self.pin(ino).await;
+                self.path_of(ino)?.inspect(|path| self.state.lock().cache.doubt(path));
+                self.node_or_last(ino).await?;
+            }
+            Ok::<_, Errno>(())
+        };
+        let met = futures::join!(meeting, looking).0?;
+        for ((path, _), _) in met.iter().filter(|(_, is_behind)| *is_behind) {
+            self.state.lock().cache.doubt(path);
+            self.doubt_above(path);
+        }
+        if !met.is_empty() {
+            self.state.lock().inodes.get(ino)?.writes.meet(written);
+        }
+        Ok(())
     }
 
     /// No write waits for this. If it fails, `fsync` and `close` ask again.

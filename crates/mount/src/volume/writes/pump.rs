@@ -114,11 +114,6 @@ impl Volume {
         }
     }
 
-    /// Like [`Self::stamped`], but lets the operation linger.
-    pub(in crate::volume) async fn sent_in_time(&self, seq: Seq) {
-        let _ = self.writes.progress.subscribe().wait_for(|progress| progress.sent >= seq).await;
-    }
-
     pub(in crate::volume) async fn stamped(&self, seq: Seq) {
         self.reach(seq, |progress| progress.sent).await;
     }
