@@ -44,7 +44,9 @@ impl Volume {
             return Ok(stat);
         }
         let dir = parent_of(path);
-        if self.state.lock().cache.is_worth_listing(&dir, Instant::now()) {
+        // Each `close` asks about its own file, which is no sign of a walk through the directory.
+        let is_own = self.state.lock().cache.written(path) > 0;
+        if !is_own && self.state.lock().cache.is_worth_listing(&dir, Instant::now()) {
             self.list_up_to(&dir, INSTEAD_OF_STATS).await?;
             if let Some(stat) = self.cached(path) {
                 return Ok(stat);
