@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use plait_model::access::Bearer;
 use plait_model::batch::{Batch, BatchIndex, Chunk, HEADER, Hint, Opener, Part, Record};
+use plait_model::history::seen::Seen;
 use plait_model::retained::Claim;
 use plait_model::{
     Container, Deps, LaneId, LogId, Offset, Path, Piece, Position, SessionId, Time, codec, deep, path, stored,
@@ -50,6 +51,8 @@ pub struct Log {
     pub is_limited: bool,
     /// Its last operation left an atomic change unfinished.
     pub mid_change: bool,
+    /// Its session has seen another site's writes before this site showed them.
+    pub reads_early: bool,
     /// Its writer sends each operation as soon as the last is acknowledged, so waiting gathers no more of them.
     pub eager: bool,
 }
@@ -72,6 +75,7 @@ impl Log {
             has_unchecked: false,
             is_limited: false,
             mid_change: false,
+            reads_early: false,
             eager: false,
         }
     }
@@ -244,8 +248,12 @@ impl Author {
                 edit.change.pieces_mut().ok_or_else(takes_none)?.push(piece);
             }
         }
+        let is_unshown =
+            |it: &Position| it.lane.author().site != cx.me().site && !cx.cuts().known.contains(*it);
+        log.reads_early |= op.deps.positions.iter().any(is_unshown);
+        let seen = (!log.reads_early).then_some(&cx.floor().seen);
         let mark = self.changes.len();
-        let records = self.encode(&container, &mut op).inspect_err(|_| self.changes.truncate(mark))?;
+        let records = self.encode(&container, seen, &mut op).inspect_err(|_| self.changes.truncate(mark))?;
         records.iter().for_each(|(path, ..)| self.hint(&container, path));
         if let Some(payload) = &op.payload {
             self.data.reserve(self.last_size.saturating_sub(self.data.len()));
@@ -316,6 +324,7 @@ impl Author {
     fn encode(
         &mut self,
         container: &Container,
+        seen: Option<&Seen>,
         op: &mut Op,
     ) -> Result<Vec<(Path, Time, Range<usize>)>, Error> {
         let too_large = || Error::Invalid("the operation is too large".into());
@@ -334,6 +343,14 @@ impl Author {
                 edit.change.check().map_err(Error::Invalid)?;
             }
             let from = self.changes.len();
+            if let Some(seen) = seen {
+                stored::begin_with_lags(
+                    &edit.change,
+                    seen,
+                    (self.lane.author().site, op.time),
+                    &mut self.changes,
+                );
+            }
             stored::encode_into(&edit.change, &mut self.changes);
             size += 32 + edit.path.as_bytes().len() + self.changes.len() - from;
             // Hints are counted too: those of a long path outweigh it.

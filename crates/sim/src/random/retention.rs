@@ -11,7 +11,7 @@ pub async fn call(stage: &Stage, client: &Client, file: &str, other: &str) -> Re
     let (name, long) = (format!("s{}", sim.random(0..2)), ms(sim.random(300..3500)));
 
     match sim.random(0..14) {
-        12.. => {
+        12.. if sim.world().sites().contains(&client.beside.site) => {
             _ = sim.visit_the_past(client.beside).await;
             Ok(())
         }
