@@ -88,6 +88,10 @@ impl Node {
             Outcome::CutSaved { id } => self.voter.cut_saved(cx, id),
             Outcome::PolicySaved { id } => self.guard.policy_saved(cx, id),
             Outcome::PledgeSaved { id } => self.member.pledge_saved(cx, id),
+            Outcome::NoteChanged { node, id } => {
+                let deferred = self.voter.absences.changed(cx, node, id);
+                deferred.into_iter().for_each(|(from, message)| self.receive(from, message))
+            }
             Outcome::Damaged { lane, range } => self.reclaimer.damaged(cx, lane, range),
             Outcome::Released { lane, ranges } => self.reclaimer.released(cx, lane, &ranges),
             Outcome::Truncated { .. } => unreachable!("the inquest awaits it"),
@@ -104,6 +108,7 @@ impl Node {
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
         let cx = &mut self.cx;
         let Some(message) = self.topologies.screen(cx, from, message) else { return };
+        let Some(message) = self.voter.absences.screen(cx, from, message) else { return };
         match message {
             Message::Copy { run, hurried, bar_checksum, restarts } => {
                 self.holder.copy(cx, (from, bar_checksum, restarts), &run, hurried)

@@ -44,6 +44,7 @@ use self::round::relay::Relay;
 use self::round::topologies::Topologies;
 use self::round::voter::Voter;
 use self::ship::shipper::Shipper;
+use self::ship::standby::Standby;
 pub use self::state::beat::next_batch;
 use self::state::context::Context;
 pub use self::state::io::*;
@@ -57,6 +58,7 @@ pub struct Node {
     home: Home,
     keepers: Keepers,
     shipper: Shipper,
+    standby: Standby,
     holder: Holder,
     copies: Copies,
     inquest: Option<Inquest>,
@@ -78,7 +80,7 @@ pub struct Node {
 impl Node {
     pub fn new(mut setup: Setup, clocks: Clocks) -> Self {
         let (replicas, had_data) = (std::mem::take(&mut setup.replicas), setup.disk.cut.is_some());
-        let counts = std::mem::take(&mut setup.disk.counts);
+        let (counts, notes) = (std::mem::take(&mut setup.disk.counts), std::mem::take(&mut setup.disk.notes));
         let mut cx = Context::new(setup, clocks);
         let (mut keepers, mut shards) = (Keepers::default(), Shards::default());
         replicas.into_iter().for_each(|shard| shards.open(&mut cx, shard));
@@ -87,6 +89,7 @@ impl Node {
             home: Home::new(&mut cx, &mut keepers),
             keepers,
             shipper: Shipper::default(),
+            standby: Standby::default(),
             holder: Holder::default(),
             copies: Copies::default(),
             inquest: Inquest::new(&cx),
@@ -94,7 +97,7 @@ impl Node {
             repairer: Repairer::default(),
             shards,
             reclaimer: Reclaimer::new(&cx),
-            voter: Voter::new(&mut cx, had_data),
+            voter: Voter::new(&mut cx, had_data, notes),
             member: Member::new(&cx),
             relay: Relay::default(),
             election: Election::new(clocks.now),
@@ -269,12 +272,16 @@ impl Node {
             cutter.tick(cx);
         }
         self.keepers.tick(cx);
+        self.standby.tick(cx);
         self.copies.tick(cx);
         self.shards.tick(cx, quorate);
         self.reclaimer.tick(cx, &self.shards.advertised());
         self.guard.tick(cx, &self.voter);
         self.unheard.tick(cx);
         self.home.tick(cx, &mut self.voter);
+        let ends = self.home.lanes().map(|lane| (lane, self.keepers.get(lane).map_or(0, |it| it.next())));
+        let is_witness = self.voter.is_witness(cx);
+        self.voter.absences.tick(cx, is_witness, ends);
         let (leases, writes) = (&mut self.home.leases, &mut self.home.writes);
         self.member.tick(cx, leases, |bar| writes.borrowed(bar));
         self.topologies.tick(cx, quorate, self.cutter.is_some());

@@ -27,6 +27,8 @@ impl Node {
             room: cx.disk().room(),
             retention: Some(cx.floor().retention),
             doubt: cx.doubt(),
+            is_excused: cx.doubt().is_some() && self.voter.is_witness(cx),
+            notes: self.voter.absences.notes(),
             unheard: if self.cutter.is_some() { self.unheard.nodes() } else { Vec::new() },
             has_votes: self.home.locks.has_votes(cx),
             has_data: self.voter.has_data(),

@@ -11,10 +11,13 @@ use crate::cut::Elsewhere;
 use crate::ranges::LaneRanges;
 use crate::retained::Pledged;
 use crate::usage::{Judged, Listed};
-use crate::{Cut, LaneId, Offset, Ranges, Topology};
+use crate::{Cut, LaneId, NodeId, Offset, Ranges, Topology};
 
 /// Pairs a job with its outcome.
 pub type JobId = u64;
+
+/// The absent nodes on which a disk has a note, each with a number that no other note has.
+pub type Notes = BTreeMap<NodeId, u64>;
 
 /// What a disk holds when its node starts. All of it is synced.
 #[derive(Debug, Default)]
@@ -30,6 +33,8 @@ pub struct Recovered {
     pub policy: Policy,
     pub elsewhere: Elsewhere,
     pub counts: Counts,
+    /// Only those that were stored on this very disk, and not copied to it.
+    pub notes: Notes,
 }
 
 /// Bytes of a lane in which no block is needed any more, and the rest. Headers and indexes always stay.
@@ -139,6 +144,9 @@ pub enum Job {
     SaveTopology(Arc<Topology>),
     SaveElsewhere(Arc<Elsewhere>),
     SaveCounts(Arc<Counts>),
+    /// Only one of these two may be under way for a node.
+    StoreNote(NodeId),
+    EraseNote(NodeId),
     /// Like `SaveCut`.
     SavePledge {
         id: JobId,
@@ -186,6 +194,11 @@ pub enum Outcome {
     },
     PledgeSaved {
         id: JobId,
+    },
+    /// Answers both jobs on notes. There is no `id` if the note is erased, or may not have been stored.
+    NoteChanged {
+        node: NodeId,
+        id: Option<u64>,
     },
     /// These batches failed their checksums, on a read or in the background scrub, and are no longer held.
     Damaged {

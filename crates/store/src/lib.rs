@@ -13,6 +13,7 @@ mod disk;
 mod error;
 mod identity;
 mod lane;
+mod notes;
 mod options;
 mod pack;
 mod pool;
@@ -66,6 +67,7 @@ impl Store {
         let options = options.fitted_to(dir).map_err(Error::at(dir))?;
         let failed = |error| directory.after_failed_recovery(error);
         let (registers, stored) = Registers::open(dir).map_err(failed)?;
+        let notes = notes::recover(dir, owner.node.site).map_err(Error::at(dir)).map_err(failed)?;
         directory::sync(dir).map_err(Error::at(dir)).map_err(failed)?;
         let lanes = recover::lanes(&directory.lanes()).map_err(failed)?;
         let held = (lanes.iter().map(|lane| (lane.id, lane.held_anywhere())))
@@ -85,7 +87,7 @@ impl Store {
         ));
         *disk.cut.lock() = stored.cut.clone().unwrap_or_default().into();
         upkeep::start(&disk);
-        Ok((Store { disk }, Recovered { held, thinned, ..stored }))
+        Ok((Store { disk }, Recovered { held, thinned, notes, ..stored }))
     }
 
     /// Starts a job without waiting for the disk. Blocks that are in memory are returned at once;
@@ -113,6 +115,8 @@ impl Store {
             }
             Job::SaveElsewhere(elsewhere) => disk.save(|it| &it.elsewhere, elsewhere, None),
             Job::SaveCounts(counts) => disk.save(|it| &it.counts, counts, None),
+            Job::StoreNote(node) => notes::store(disk, node),
+            Job::EraseNote(node) => notes::erase(disk, node),
             Job::SavePolicy { id, policy } => {
                 disk.save(|it| &it.policy, policy, Some(Outcome::PolicySaved { id }))
             }

@@ -1,4 +1,3 @@
-# xfail
 """One node of five has been dead for 45 s, and its data has been copied again. The operator then stops
 another cleanly and starts it, as for a kernel update. Names, locks and `plait flush` must work afterwards,
 with no further command. In the control nothing is restarted."""

@@ -180,7 +180,8 @@ pub fn gone(cx: &Context, roster: &Roster) -> LaneRanges {
         .unwrap_or_default()
 }
 
-/// Tells nodes to copy what the site is short of. Nodes that are only briefly down still count.
+/// Tells nodes to copy what the site is short of. Those that are no more absent than `worst` count. If only live ones do,
+/// it is for a flush, which needs one copy.
 pub fn order_repairs(cx: &mut Context, roster: &Roster, cut: &Cut, worst: Presence) {
     let mut orders = BTreeMap::<NodeId, Vec<_>>::new();
     // A node that has room fetches the bytes that it lacks by itself.
@@ -191,6 +192,9 @@ pub fn order_repairs(cx: &mut Context, roster: &Roster, cut: &Cut, worst: Presen
         }
     });
     for Shortage { lane, range, machines } in census.shortages(cx, roster, cut) {
+        if worst == Presence::Up && !machines.is_empty() {
+            break;
+        }
         let able = |node| {
             roster
                 .listing(node)

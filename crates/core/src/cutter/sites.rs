@@ -9,7 +9,7 @@ use plait_model::ranges::LaneRanges;
 use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, SiteId};
 use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::peer::Errand;
-use plait_protocol::wire::round::{Contact, Digest, Precedence, RollCall};
+use plait_protocol::wire::round::{Contact, Digest, Listing, Precedence, Presence, RollCall};
 use plait_protocol::{Now, ms};
 
 use super::census;
@@ -148,7 +148,11 @@ impl Sites {
         self.knows_bar |= self.has_told_bar && digest.knows_bar && from.site <= cx.last_older_site();
         cx.raise_bar(digest.bar.clone());
         let other = self.others.entry(from.site).or_default();
-        let recent = other.heard.is_some_and(|heard| cx.now() < heard + SEEK_AFTER);
+        // A successor's first digest has all its listings, and it would send them again only after a while.
+        let is_down =
+            |(node, it): &(NodeId, Listing)| Some(*node) == other.cutter && it.presence != Presence::Up;
+        let patience = if digest.news.listings.iter().any(is_down) { SEEK_AFTER / 2 } else { SEEK_AFTER };
+        let recent = other.heard.is_some_and(|heard| cx.now() < heard + patience);
         let rank = (digest.quorate, digest.precedence);
         if recent && other.cutter.is_some_and(|cutter| cutter != from && (other.rank, cutter) > (rank, from))
         {

@@ -224,7 +224,7 @@ fn nodes(cx: &Context, roster: &Roster) -> Vec<NodeStatus> {
             address: member.address.clone(),
             state: member.state,
             up: report.is_some() && roster.presence(node) == Presence::Up,
-            in_doubt: card.doubt.is_some() || !card.has_votes,
+            in_doubt: (card.doubt.is_some() && !card.is_excused) || !card.has_votes,
             // Nodes go on refusing writes until the directory has told them of the room.
             has_room: card.standing != Standing::Full && cx.directory().standing(node) != Standing::Full,
             held_bytes: roster

@@ -2,16 +2,19 @@
 //!
 //! The cutter's node runs a roundup whenever some node is in doubt and enough could answer. Once the published cut has all
 //! that it found, nothing rests on the disks that those nodes had before.
+//!
+//! Beside a silent machine no doubt ends. It is excused instead, if [notes](crate::round::absences) show that this has nothing to add.
 
 use std::collections::BTreeMap;
 
 use plait_model::NodeId;
+use plait_model::disk::Notes;
 use plait_model::status::Testimony;
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::roundup::{self, DoubtId};
 
 use super::newcomers::Newcomers;
-use super::roundup::Roundup;
+use super::roundup::{Excusing, Roundup};
 use crate::round::arbiter::Arbiter;
 use crate::round::voter::Voter;
 use crate::state::context::Context;
@@ -21,7 +24,11 @@ pub struct Doubts {
     roundup: Option<Roundup>,
     /// The doubts that are older than the roundup. It ends no others: some nodes may have answered before those began.
     earlier: BTreeMap<NodeId, DoubtId>,
+    excusing: Option<Excusing>,
+    /// The notes that count, of each node.
+    notes: BTreeMap<NodeId, Notes>,
     newcomers: Newcomers,
+    excused: Option<DoubtId>,
     arbiter: Arbiter,
     reviewing: Every,
 }
@@ -40,6 +47,9 @@ impl Doubts {
         Self {
             roundup: None,
             earlier: BTreeMap::new(),
+            excusing: None,
+            notes: BTreeMap::new(),
+            excused: None,
             newcomers: Newcomers::new(cx),
             arbiter: Arbiter::default(),
             reviewing: Every::default(),
@@ -52,6 +62,10 @@ impl Doubts {
             roundup::Roundup::Cleared(doubt) if from.site == cx.me().site => {
                 cx.doubt_mut().take_if(|own| doubt.is_none_or(|doubt| doubt == *own));
             }
+            roundup::Roundup::Excused(doubt) if from.site == cx.me().site && cx.doubt() == Some(doubt) => {
+                self.excused = Some(doubt);
+                cx.wake_now();
+            }
             roundup::Roundup::Certify { process } => self.arbiter.asked(cx, from, process),
             roundup::Roundup::Certified { process } => self.arbiter.certified(cx, from, process),
             _ => self.roundup.iter_mut().for_each(|roundup| roundup.receive(cx, from, message)),
@@ -59,9 +73,14 @@ impl Doubts {
     }
 
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) {
+        voter.excused = self.excused;
         if self.roundup.take_if(|roundup| roundup.advance(cx, voter)).is_some() {
-            let doubts = std::mem::take(&mut self.earlier);
-            doubts.into_iter().for_each(|(node, doubt)| clear(cx, node, Some(doubt)));
+            for (node, doubt) in std::mem::take(&mut self.earlier) {
+                match self.excusing {
+                    Some(_) => cx.send(node, Message::Roundup(roundup::Roundup::Excused(doubt))),
+                    None => clear(cx, node, Some(doubt)),
+                }
+            }
         }
     }
 
@@ -71,16 +90,45 @@ impl Doubts {
         if !self.reviewing.due(cx.now(), cx.pace().heartbeat) {
             return;
         }
-        let is_wanted = voter.cutter() == Some(cx.me())
-            && cx.is_caught_up()
-            && cx.members().any(|node| cx.testimony(node) == Testimony::InDoubt)
-            && cx.site().hiding(|node| cx.testimony(node)).is_empty();
-        self.roundup = is_wanted.then(|| {
-            self.roundup.take().unwrap_or_else(|| {
-                let doubt = |node| Some((node, cx.directory().listings().get(&node)?.card.doubt?));
-                self.earlier = cx.members().filter_map(doubt).collect();
-                Roundup::to_end_doubts(cx)
-            })
-        });
+        self.read_notes(cx);
+        let heard = cx.members().filter(|&node| cx.testimony(node) != Testimony::Silent);
+        let doubts: BTreeMap<_, _> = heard.filter_map(|node| Some((node, cx.listed_doubt(node)?))).collect();
+        if voter.cutter() != Some(cx.me()) || !cx.is_caught_up() || doubts.is_empty() {
+            return self.roundup = None;
+        }
+        let excusing = match cx.site().hiding(|node| cx.strict_testimony(node)) {
+            silent if silent.is_empty() => None,
+            silent if self.can_excuse(cx, &silent) => Some(Excusing { silent, doubts: doubts.clone() }),
+            _ => return self.roundup = None,
+        };
+        if self.roundup.is_none() || self.excusing != excusing {
+            self.roundup = Some(Roundup::to_end_doubts(cx, excusing.clone()));
+            (self.earlier, self.excusing) = (doubts, excusing);
+        }
+    }
+
+    /// Whether some nodes are no witnesses yet, and none of them shares an unpublished write with a silent one.
+    fn can_excuse(&self, cx: &Context, silent: &[NodeId]) -> bool {
+        let has_notes =
+            |node| self.notes.get(&node).is_some_and(|it| silent.iter().all(|on| it.contains_key(on)));
+        let testimony = |node| match cx.testimony(node) {
+            Testimony::InDoubt if has_notes(node) => Testimony::Witness,
+            testimony => testimony,
+        };
+        cx.members().any(|node| cx.testimony(node) == Testimony::InDoubt)
+            && cx.site().hiding(testimony).is_empty()
+    }
+
+    /// A snapshot of a file system can bring back a note that was erased. So a node in doubt gains none.
+    fn read_notes(&mut self, cx: &Context) {
+        for node in cx.members().filter(|&node| cx.directory().has_card(node)) {
+            let card = &cx.directory().listings()[&node].card;
+            let known = self.notes.entry(node).or_insert_with(|| card.notes.clone());
+            if card.doubt.is_some() && !card.is_excused {
+                known.retain(|on, id| card.notes.get(on) == Some(id));
+            } else if *known != card.notes {
+                known.clone_from(&card.notes);
+            }
+        }
     }
 }

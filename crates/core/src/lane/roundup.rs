@@ -60,9 +60,17 @@ pub fn answer(
     );
 }
 
+#[derive(Clone, PartialEq)]
+pub struct Excusing {
+    pub silent: Vec<NodeId>,
+    pub doubts: BTreeMap<NodeId, DoubtId>,
+}
+
 pub struct Roundup {
     container: Option<Container>,
     ends_doubts: bool,
+    /// If given, it needs all nodes but these, each with no other doubt than that one.
+    excusing: Option<Excusing>,
     /// It does not wait for a minority that is listed as down, or for a gap, and so proves nothing.
     is_lenient: bool,
     /// It waits for what is not sealed yet, where the author has writes under a lock on their way.
@@ -94,6 +102,7 @@ impl Roundup {
         Self {
             container,
             ends_doubts: false,
+            excusing: None,
             is_lenient: false,
             awaits_passages: false,
             awaits_held,
@@ -112,8 +121,8 @@ impl Roundup {
     }
 
     /// For all containers, but not for the logs that are held back.
-    pub fn to_end_doubts(cx: &mut Context) -> Self {
-        Self { ends_doubts: true, ..Self::new(cx, None) }
+    pub fn to_end_doubts(cx: &mut Context, excusing: Option<Excusing>) -> Self {
+        Self { ends_doubts: true, excusing, ..Self::new(cx, None) }
     }
 
     /// Likewise, as far as the nodes that are up know.
@@ -141,7 +150,8 @@ impl Roundup {
         }
         // A node that was in doubt may answer again as a witness.
         if self.ticket.is_none() && self.testimony(from) != Testimony::Witness {
-            self.heard.insert(from, *doubt);
+            let is_excused = cx.listed_doubt(from) == *doubt && cx.testimony(from) == Testimony::Witness;
+            self.heard.insert(from, doubt.filter(|_| self.ends_doubts || !is_excused));
             for (&lane, &sealed) in seals {
                 self.seals.entry(lane).and_modify(|it| *it = sealed.max(*it)).or_insert(sealed);
             }
@@ -186,6 +196,11 @@ impl Roundup {
     }
 
     fn has_heard_enough(&self, cx: &Context) -> bool {
+        if let Some(Excusing { silent, doubts }) = &self.excusing {
+            let is_expected =
+                |(node, doubt): (_, &Option<_>)| doubt.is_none() || doubt.as_ref() == doubts.get(node);
+            return self.silent(cx).all(|node| silent.contains(&node)) && self.heard.iter().all(is_expected);
+        }
         let are_others_down = || self.silent(cx).all(|node| !cx.directory().is_up(node));
         self.silent(cx).all(|node| node != cx.me())
             && (cx.site().hiding(|node| self.testimony(node)).is_empty()
@@ -221,6 +236,7 @@ impl Roundup {
         } else if self.asking.due(cx.now(), cx.pace().heartbeat) {
             let is_wanted = |&node: &NodeId| match self.testimony(node) {
                 Testimony::Silent => true,
+                Testimony::InDoubt if self.ends_doubts => cx.strict_testimony(node) == Testimony::Witness,
                 Testimony::InDoubt => cx.testimony(node) == Testimony::Witness,
                 Testimony::Witness => false,
             };

@@ -11,6 +11,7 @@ use plait_protocol::wire::locks::{Experience, Hold, LEASE, LockId, LockMessage, 
 use plait_protocol::wire::peer::{Message, RequestId};
 
 use super::panels::{self, Panels};
+use crate::round::absences::Absences;
 use crate::state::context::Context;
 use crate::state::pace::Every;
 
@@ -120,10 +121,11 @@ impl Recovery {
         left.next().is_some_and(|first| left.all(|it| it == first) && first.nodes < whole + first.majority)
     }
 
-    /// Whether it has heard of every grant that it can hope to.
+    /// Whether it has heard of every grant that it can hope to. `helped` are the nodes that have recovered while this process ran.
     pub fn advance(
         &mut self,
         cx: &mut Context,
+        (absences, helped): (&Absences, &BTreeMap<NodeId, RequestId>),
         panels: &Panels,
         former: Option<&Panels>,
         clock: Now,
@@ -135,10 +137,16 @@ impl Recovery {
             let silent = panel.iter().filter(|node| is_silent(node)).count();
             let (informed, majority) =
                 (self.count(panel, |it| it.experience != Experience::None), panels::majority(panel));
+            let were_absent = panel.iter().all(|node| !is_silent(node) || absences.has_noted(*node));
+            // After a restart of the whole site, the first to vote knows no more than the rest.
+            let is_as_new = |(node, it): (&NodeId, &Memory)| {
+                it.experience == Experience::None || (!it.is_whole && helped.contains_key(node))
+            };
+            let are_as_new = self.heard.iter().filter(|(node, _)| panel.contains(node)).all(is_as_new);
             // Silent nodes that are a majority could go on renewing a lease. Fewer can only outlast one.
             silent == 0
                 || panel.len() - informed < majority
-                || (silent < majority && (is_late || informed == 0))
+                || (silent < majority && (is_late || were_absent || are_as_new))
         };
         let silent: Vec<_> = cx.members().filter(is_silent).collect();
         // Under earlier panels, which a new node does not know, any other may have had its locks.

@@ -56,8 +56,9 @@ pub struct LockVoter {
 }
 
 /// Whether both copies of a write from before this process may be on silent nodes. An operator may vouch that none is.
-fn may_hide_a_close(cx: &Context, is_silent: impl Fn(NodeId) -> bool) -> bool {
-    cx.doubt().is_some() && are_two_silent(cx, is_silent)
+fn may_hide_a_close(cx: &Context, voter: &Voter, is_silent: impl Fn(NodeId) -> bool) -> bool {
+    let may_be_author = |node| is_silent(node) && !voter.absences.has_noted(node);
+    !voter.is_witness(cx) && cx.members().any(may_be_author) && are_two_silent(cx, is_silent)
 }
 
 /// Whether the silent nodes are on more than one machine.
@@ -176,7 +177,13 @@ impl LockVoter {
 
     pub fn advance(&mut self, cx: &mut Context, panels: &Panels, voter: &mut Voter) {
         if let Phase::Recovering(recovery) = &mut self.phase
-            && recovery.advance(cx, panels, self.former.as_deref(), self.table.clock)
+            && recovery.advance(
+                cx,
+                (&voter.absences, &self.helping),
+                panels,
+                self.former.as_deref(),
+                self.table.clock,
+            )
         {
             // It has heard nothing of those that now fall to others, who may yet ask for them.
             let former = self.former.as_deref();
@@ -196,7 +203,7 @@ impl LockVoter {
             (self.floor, self.next_floor) = (cx.cuts().published.clone(), None);
         }
         if let Some(roundup) = self.roundup.take_if(|roundup| roundup.advance(cx, voter)) {
-            self.table.misses_closes &= may_hide_a_close(cx, |node| roundup.did_without(node));
+            self.table.misses_closes &= may_hide_a_close(cx, voter, |node| roundup.did_without(node));
             self.table.last_roundup = self.table.next_roundup - 1;
             (self.floor, self.next_floor) = (cx.cuts().published.clone(), None);
             for (from, asks) in std::mem::take(&mut self.waiting) {
@@ -222,14 +229,14 @@ impl LockVoter {
 
     pub fn tick(&mut self, cx: &mut Context, panels: &Panels, voter: &Voter) {
         self.table.clock += (cx.now() - std::mem::replace(&mut self.ticked, cx.now())).min(ms(250));
-        if matches!(self.phase, Phase::Unasked) && cx.doubt().is_none() && cx.is_caught_up() {
+        if matches!(self.phase, Phase::Unasked) && voter.is_witness(cx) && cx.is_caught_up() {
             // The next node may stop before any holder asks.
             self.recover(cx);
         }
         if self.table.misses_closes
             && self.is_voting()
             && self.roundup.is_none()
-            && !may_hide_a_close(cx, |node| !cx.directory().is_up(node))
+            && !may_hide_a_close(cx, voter, |node| !cx.directory().is_up(node))
         {
             self.table.needed_roundup = self.table.next_roundup;
         }

@@ -28,12 +28,12 @@ impl Impasse {
     }
 
     /// The nodes that would hide a write even if all that have lately failed or started were witnesses.
-    pub fn nodes(&self, cx: &Context) -> Vec<NodeId> {
+    fn nodes(&self, cx: &Context, is_witness: bool) -> Vec<NodeId> {
         if self.0.len() < 2 {
             return Vec::new();
         }
         // An operator's word reaches all nodes at once, and the directory only with the next round.
-        let is_vouched = cx.doubt().is_none() && cx.testimony(cx.me()) == Testimony::InDoubt;
+        let is_vouched = is_witness && cx.testimony(cx.me()) == Testimony::InDoubt;
         cx.site().hiding(|node| match self.0.get(&node) {
             Some((Testimony::InDoubt, _)) if is_vouched => Testimony::Witness,
             Some(&(testimony, since)) if cx.now() > since + PATIENCE => testimony,
@@ -41,8 +41,8 @@ impl Impasse {
         })
     }
 
-    pub fn error(&self, cx: &Context) -> Option<Error> {
-        let nodes = Some(self.nodes(cx)).filter(|nodes| !nodes.is_empty())?;
+    pub fn error(&self, cx: &Context, is_witness: bool) -> Option<Error> {
+        let nodes = Some(self.nodes(cx, is_witness)).filter(|nodes| !nodes.is_empty())?;
         let names: Vec<_> = nodes.iter().take(8).map(|&node| cx.topology().node_name(node)).collect();
         let (names, cure) = (names.join(", "), cx.site().cure(&nodes));
         Some(Error::NeedsOperator(format!(

@@ -1,5 +1,6 @@
 //! Rounds: how a site agrees on nothing, and still gives every session a closed, published cut.
 
+pub mod absences;
 pub mod arbiter;
 pub mod briefings;
 pub mod echoes;

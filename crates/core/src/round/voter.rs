@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::cut::Elsewhere;
-use plait_model::disk::{Job, JobId};
+use plait_model::disk::{Job, JobId, Notes};
 use plait_model::ids::later;
 use plait_model::{Cut, CutName, LaneId, LogId, NodeId, Offset, Time};
 use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::floor::Checked;
 use plait_protocol::wire::peer::{Errand, Message};
 use plait_protocol::wire::round::*;
+use plait_protocol::wire::roundup::DoubtId;
 use plait_protocol::{Error, Now};
 
+use super::absences::Absences;
 use super::echoes::Echoes;
 use super::impasse::Impasse;
 use crate::state::context::Context;
@@ -105,10 +107,13 @@ pub struct Voter {
     /// The last round in which the site had hollow copies, until a later one has none.
     hollow_in: Option<CutName>,
     impasse: Impasse,
+    pub absences: Absences,
+    /// The doubt that the node's notes have excused. It still counts where an operator would destroy something.
+    pub excused: Option<DoubtId>,
 }
 
 impl Voter {
-    pub fn new(cx: &mut Context, had_data: bool) -> Self {
+    pub fn new(cx: &mut Context, had_data: bool, notes: Notes) -> Self {
         let had_data = had_data && !cx.cuts().known.terms.contains_key(&STILL_FILLING);
         Arc::make_mut(&mut cx.cuts_mut().known).terms.remove(&STILL_FILLING);
         let first_ticket = cx.random() >> 1;
@@ -135,6 +140,8 @@ impl Voter {
             site_topology: (0, 0),
             hollow_in: None,
             impasse: Impasse::default(),
+            absences: Absences::new(notes),
+            excused: None,
         }
     }
 
@@ -144,6 +151,10 @@ impl Voter {
 
     pub fn has_data(&self) -> bool {
         self.had_data || self.counts()
+    }
+
+    pub fn is_witness(&self, cx: &Context) -> bool {
+        cx.doubt().is_none() || cx.doubt() == self.excused
     }
 
     pub fn cutter(&self) -> Option<NodeId> {
@@ -198,7 +209,7 @@ impl Voter {
 
     /// Why a call that needs all that the site has acknowledged fails without waiting.
     pub fn impasse(&self, cx: &Context) -> Option<Error> {
-        self.impasse.error(cx).filter(|_| !self.is_stale(cx))
+        self.impasse.error(cx, self.is_witness(cx)).filter(|_| !self.is_stale(cx))
     }
 
     /// Whether it has all that was published `within` this time.

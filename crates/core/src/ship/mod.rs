@@ -6,4 +6,5 @@ pub mod intake;
 pub mod puller;
 pub mod room;
 pub mod shipper;
+pub mod standby;
 pub mod transit;

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use plait_model::access::{Bearer, Policy};
 use plait_model::cut::Elsewhere;
+use plait_model::disk::Notes;
 use plait_model::history::seen::Seen;
 use plait_model::ranges::LaneRanges;
 use plait_model::status::Testimony;
@@ -289,6 +290,9 @@ pub struct Card {
     pub retention: Option<Duration>,
     /// It may be on an empty or older disk.
     pub doubt: Option<DoubtId>,
+    /// It counts as a witness all the same, by its notes.
+    pub is_excused: bool,
+    pub notes: Notes,
     /// From a cutter's node: the silent nodes that may have the last copy of a write which its site, or a retired one, made.
     pub unheard: Vec<NodeId>,
     /// It has recovered the votes on locks, since it started and since the site's nodes last changed.
@@ -374,7 +378,7 @@ impl Listing {
     /// As the node's own site last knew it.
     pub fn testimony(&self) -> Testimony {
         match self.presence == Presence::Up && !self.card.lanes.is_empty() {
-            true => Testimony::of_one_that_answers(self.card.doubt.is_some()),
+            true => Testimony::of_one_that_answers(self.card.doubt.is_some() && !self.card.is_excused),
             false => Testimony::Silent,
         }
     }

@@ -37,6 +37,8 @@ pub enum Roundup {
     },
     /// This doubt is over or, on an operator's word, any.
     Cleared(Option<DoubtId>),
+    /// It would be over but for silent nodes, beside which the notes of those in doubt leave nothing open.
+    Excused(DoubtId),
     /// From a node that has not caught up. Processes are named by their incarnations.
     AskSealed {
         asker: u64,

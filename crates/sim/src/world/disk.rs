@@ -8,7 +8,7 @@ use bytes::Bytes;
 use plait_model::access::{Counts, Policy};
 use plait_model::batch::Batch;
 use plait_model::cut::Elsewhere;
-use plait_model::disk::{Job, Lack, Outcome, Recovered, Unnamed};
+use plait_model::disk::{Job, Lack, Notes, Outcome, Recovered, Unnamed};
 use plait_model::retained::Pledged;
 use plait_model::{Cut, LaneId, Offset, Ranges, Topology};
 use plait_protocol::Now;
@@ -61,6 +61,8 @@ pub struct Disk {
     pub(super) policy: Policy,
     pub(super) elsewhere: Elsewhere,
     counts: Counts,
+    pub(super) notes: Notes,
+    last_note: u64,
 }
 
 pub fn range_of(batches: &[Batch]) -> (LaneId, Range<Offset>) {
@@ -84,6 +86,7 @@ impl Disk {
             policy: self.policy.clone(),
             elsewhere: self.elsewhere.clone(),
             counts: self.counts.clone(),
+            notes: self.notes.clone(),
             pledge,
         }
     }
@@ -287,6 +290,15 @@ impl Disk {
             Job::SaveCounts(counts) => {
                 self.counts = Counts::clone(&counts);
                 None
+            }
+            Job::StoreNote(node) => {
+                self.last_note += 1;
+                self.notes.insert(node, self.last_note);
+                Some(Outcome::NoteChanged { node, id: Some(self.last_note) })
+            }
+            Job::EraseNote(node) => {
+                self.notes.remove(&node);
+                Some(Outcome::NoteChanged { node, id: None })
             }
             Job::SavePolicy { id, policy } => {
                 self.policy.join(&policy);

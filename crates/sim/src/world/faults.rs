@@ -99,8 +99,15 @@ impl World {
         }
     }
 
-    /// The synced part of a node's disk.
+    /// A copy of the synced files of a node's disk.
     pub fn back_up(&self, node: NodeId) -> Disk {
+        let mut disk = self.image(node);
+        disk.notes.clear();
+        disk
+    }
+
+    /// A snapshot of its file system, which no node can tell from the disk itself.
+    pub fn image(&self, node: NodeId) -> Disk {
         let mut disk = self.hosts[&node].disk.clone();
         disk.unsynced.clear();
         disk

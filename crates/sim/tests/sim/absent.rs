@@ -6,7 +6,7 @@ mod interrupted;
 use plait_client::Path;
 use plait_model::SiteId;
 use plait_protocol::wire::peer::Message;
-use plait_sim::{Crash, node};
+use plait_sim::{Crash, Disk, node};
 
 use crate::*;
 
@@ -69,5 +69,122 @@ fn a_grown_site_of_two_that_was_cut_off_does_not_trust_an_emptied_newcomer() {
         sim.sleep(AGES).await;
         let seen = open(sim, HOME).await.get("f").await;
         assert!(!seen.is_ok_and(|it| it.unwrap() == "old"), "a published write is missed");
+    });
+}
+
+const DEAD: NodeId = node(0, 2);
+const RESTARTED: NodeId = node(0, 1);
+
+async fn restart(sim: &Sim, node: NodeId) {
+    sim.world().end_process(node, Crash::PowerLoss);
+    sim.sleep(ms(1000)).await;
+    sim.world().start(node);
+}
+
+async fn kill(sim: &Sim, node: NodeId) {
+    sim.world().end_process(node, Crash::PowerLoss);
+    sim.sleep(SOON).await;
+}
+
+/// What needs all that the site has acknowledged works soon.
+async fn knows_its_writes(sim: &Sim, name: &str) {
+    let (began, client) = (sim.now(), open(sim, HOME).await);
+    client.session.claim(name).await.unwrap().release().await.unwrap();
+    client.put(name, "x").await.unwrap();
+    client.site_token(SOON).await.unwrap();
+    assert!(sim.now() < began + SOON, "progress: {name} took {:?}", sim.now() - began);
+}
+
+#[test]
+fn a_rolling_restart_beside_a_dead_node_stops_nothing() {
+    for shape in [THREE, Shape::of(5)] {
+        unsettled_case(&[shape, THREE], async |sim| {
+            publish(sim, DEAD, "f", "x").await;
+            kill(sim, DEAD).await;
+            let nodes = sim.world().nodes_of(HERE);
+            for &node in nodes.iter().chain(&nodes).filter(|&&node| node != DEAD) {
+                restart(sim, node).await;
+                knows_its_writes(sim, &format!("{:?}", sim.now())).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_beside_a_dead_node_stops_nothing() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        publish(sim, DEAD, "f", "x").await;
+        kill(sim, DEAD).await;
+        futures::join!(restart(sim, HOME), restart(sim, RESTARTED));
+        knows_its_writes(sim, "g").await;
+    });
+}
+
+#[test]
+fn a_restart_beside_two_dead_nodes_stops_no_look_up() {
+    unsettled_case(&[Shape::of(5), THREE], async |sim| {
+        futures::join!(kill(sim, DEAD), kill(sim, node(0, 4)));
+        restart(sim, RESTARTED).await;
+        let (began, client) = (sim.now(), open(sim, HOME).await);
+        client.session.await_closed(&Path::file("f").unwrap()).await.unwrap();
+        assert!(sim.now() < began + SOON);
+    });
+}
+
+/// The two acknowledge a write that no other node hears of. One dies, and the other starts on `disk`.
+async fn hide_a_write(sim: &Sim, disk: Disk) {
+    let pair = [RESTARTED, DEAD];
+    let apart = sim.world().lose(move |from, to, _| pair.contains(&from) != pair.contains(&to));
+    sim.world().start(DEAD);
+    let writer = open(sim, RESTARTED).await;
+    writer.put("hidden", "x").await.unwrap();
+    assert_eq!(writer.home(), Some(RESTARTED));
+    writer.kill();
+    sim.world().end_process(DEAD, Crash::PowerLoss);
+    sim.world().replace_disk(RESTARTED, Some(disk));
+    sim.world().heal([apart]);
+    sim.world().start(RESTARTED);
+    sim.sleep(SOON).await;
+}
+
+async fn gives_no_token(sim: &Sim) {
+    assert!(open(sim, HOME).await.site_token(SOON).await.is_err(), "a token lacks an acknowledged write");
+}
+
+#[test]
+fn a_backup_from_beside_a_dead_node_excuses_nothing() {
+    unsettled_case(&[Shape::of(4)], async |sim| {
+        kill(sim, DEAD).await;
+        let backup = sim.world().back_up(RESTARTED);
+        hide_a_write(sim, backup).await;
+        gives_no_token(sim).await;
+    });
+}
+
+#[test]
+fn an_image_from_an_earlier_absence_excuses_nothing() {
+    unsettled_case(&[Shape::of(4)], async |sim| {
+        kill(sim, DEAD).await;
+        let image = sim.world().image(RESTARTED);
+        sim.world().start(DEAD);
+        sim.sleep(SOON).await;
+        hide_a_write(sim, image).await;
+        gives_no_token(sim).await;
+    });
+}
+
+/// The site cannot tell this from a restart, so it gives tokens. The write must not be destroyed for that.
+#[test]
+fn an_excused_doubt_still_keeps_the_dead_node_from_removal() {
+    case(&[Shape::of(4)], async |sim| {
+        kill(sim, DEAD).await;
+        let image = sim.world().image(RESTARTED);
+        hide_a_write(sim, image).await;
+        let client = open(sim, HOME).await;
+        assert_eq!(client.session.status().await.unwrap().hiding, [""; 0]);
+        let inventory = client.session.inventory(HERE).await.unwrap();
+        assert_eq!(inventory.hiding(&sim.world().topology), [DEAD]);
+        sim.world().start(DEAD);
+        sees(sim, &client, "hidden", "x").await;
     });
 }

@@ -6,6 +6,7 @@ mod format;
 mod free;
 mod full;
 mod model;
+mod notes;
 mod policy;
 mod power;
 mod registers;

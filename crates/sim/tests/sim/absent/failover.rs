@@ -1,5 +1,6 @@
 //! How long one node's failure holds up writes, by the simulation's clock.
 
+use plait_protocol::wire::peer::Message;
 use plait_sim::{Crash, node};
 
 use crate::*;
@@ -24,10 +25,16 @@ fn a_node_that_dies_or_pauses_holds_writes_up_briefly() {
     // The last node is the cutter.
     for (victim, dies) in [(0, true), (0, false), (2, true), (2, false)] {
         unsettled_case(&[THREE; 3], async move |sim| {
-            let victim = node(0, victim);
-            let ways = (0..3).flat_map(|it| [(node(0, it), node(2, 0)), (node(2, it), node(0, 1))]);
+            let victim = node(1, victim);
+            let ways = (0..3).flat_map(|it| [(node(1, it), node(2, 0)), (node(2, it), node(1, 1))]);
             let fault = async {
                 sim.sleep(ms(800)).await;
+                // Its last writes have not left the site, which is 150 ms from the readers and back.
+                let unshipped = sim
+                    .world()
+                    .lose(move |from, _, it| from == victim && matches!(it, Message::Shipped { .. }));
+                sim.sleep(ms(50)).await;
+                sim.world().heal([unshipped]);
                 match dies {
                     true => sim.world().end_process(victim, Crash::Kill),
                     false => sim.world().set_paused(victim, true),
@@ -39,7 +46,7 @@ fn a_node_that_dies_or_pauses_holds_writes_up_briefly() {
             let waits = futures::join!(writers, fault).0;
             assert!(
                 waits.iter().all(|&[ack, shown]| ack < ms(300) && shown < ms(1000)),
-                "progress: {waits:?}"
+                "progress: {victim}, {waits:.0?}"
             );
         });
     }
