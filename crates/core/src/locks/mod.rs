@@ -351,7 +351,7 @@ impl Locks {
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.recent.tick(cx.now());
-        if self.panels.is_some() || cx.doubt().is_none() {
+        if self.panels.is_some() || voter.is_witness(cx) {
             let panels = self.panels(cx);
             self.voter.tick(cx, &panels, voter);
             self.polls.tick(cx, &panels);

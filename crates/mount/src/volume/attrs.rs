@@ -126,7 +126,9 @@ impl Volume {
 
     /// A change must sort after those that other mounts have made, and would be void if one has replaced the file.
     pub(super) async fn node_to_change(&self, ino: u64) -> Result<Node> {
-        self.catch_up_names(ino).await?;
+        if !self.is_unsaved(ino) {
+            self.catch_up_names(ino).await?;
+        }
         self.node(ino).await
     }
 
@@ -183,7 +185,12 @@ impl Volume {
         futures::future::try_join_all(changed.iter().map(|path| self.announce(path))).await?;
         if is_queued && !is_write {
             let written = self.state.lock().inodes.get(node.ino)?.writes.written();
-            let ((), announced) = futures::join!(self.acknowledged(written), self.announce_file(node.ino));
+            let ((), announced) = futures::join!(self.acknowledged(written), async {
+                self.stamped(written).await;
+                // The release of a new file's claim announces it.
+                self.settle_claim(node.ino).await;
+                self.announce_file(node.ino).await
+            });
             self.state.lock().inodes.get(node.ino)?.writes.refused().map_or(announced, Err)?;
         }
         Ok(stat)

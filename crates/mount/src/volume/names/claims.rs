@@ -174,6 +174,12 @@ impl Volume {
         });
     }
 
+    /// Whether the file is so new that no other mount can have changed it.
+    pub(in crate::volume) fn is_unsaved(&self, ino: u64) -> bool {
+        let begun = self.state.lock().inodes.get(ino).map_or(0, |inode| inode.writes.begun());
+        self.names.claims.lock().contains_key(&ino) && begun > self.writes.progress().acknowledged
+    }
+
     /// Ends the claim of a new file, and waits to hear whether it has held.
     pub(in crate::volume) async fn settle_claim(&self, ino: u64) {
         let claim = self.names.claims.lock().get(&ino).map(|kept| (kept.hurry.clone(), kept.ended.clone()));

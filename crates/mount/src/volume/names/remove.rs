@@ -73,8 +73,13 @@ impl Volume {
         self.admit_removal(parent, &path).await?;
         // A file's listing is empty too, and other interfaces put one there without a claim.
         ensure(self.look(&path, |_, found| found).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
-        self.remove(&dir, &path, claim, pin)?.await?;
-        self.announce_dir(&path).await
+        let removal = self.remove(&dir, &path, claim, pin)?;
+        let last = self.state.lock().writes.last();
+        let announcing = async {
+            self.stamped(last).await;
+            self.announce_dir(&path).await
+        };
+        futures::try_join!(removal, announcing).map(drop)
     }
 
     /// The release of the claim announces it. The inode keeps its name until the site has taken the delete.
