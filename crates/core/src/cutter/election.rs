@@ -9,6 +9,7 @@ use plait_protocol::{Now, ms};
 
 use super::Cutter;
 use super::rivalry::Rivalry;
+use crate::round::relay::DIRECT_UP_TO;
 use crate::state::context::Context;
 
 /// How long a cutter may try to hear from a majority before it gives way, or others try too.
@@ -17,6 +18,8 @@ const TRIAL: Duration = ms(1000);
 /// changes of cutter, as counted over about that time, up to once for so many nodes.
 const UNREST: (f64, Duration) = (4.0, ms(10_000));
 const NODES_PER_STRETCH: usize = 10;
+/// A node that is swamped lets so many others go first.
+const SWAMPED_RANKS: u32 = 8;
 
 pub struct Election {
     heard_any: Now,
@@ -88,6 +91,13 @@ impl Election {
 
     pub fn tick(&mut self, cx: &mut Context, cutter: &mut Option<Cutter>) {
         self.note_doze(cx);
+        // Every round would wait for a cutter that is swamped. A small site has too few others to be sure of a better one.
+        let is_swamped = cx.members().count() > DIRECT_UP_TO
+            && cx.directory().is_shunned(cx.me())
+            && cx.disk().delays.is_swamped();
+        if is_swamped && cutter.take().is_some() {
+            tracing::info!("no longer the cutter, since this node is swamped");
+        }
         let is_served = cx.now() < self.heard_any.min(self.heard_quorate) + cx.pace().suspicion;
         if cutter.is_some() || (is_served && !self.rivalry.is_seen()) {
             return;
@@ -97,6 +107,7 @@ impl Election {
         // A cutter that has restarted lets another go first, which can tell if it keeps crashing.
         let has_restarted = !cx.is_caught_up() && !cx.cuts().known.terms.is_empty();
         let rank = cx.members().filter(goes_first).count() as u32 + u32::from(has_restarted);
+        let rank = rank + if is_swamped { SWAMPED_RANKS } else { 0 };
         let most = cx.members().count() / NODES_PER_STRETCH;
         let stretch = (self.unrest(cx.now()) / UNREST.0).min(most as f64).max(1.0);
         let silent =

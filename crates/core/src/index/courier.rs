@@ -4,14 +4,14 @@
 //! There all keepers feed once a round, at the same point of it. A courier then has its group's feeds within
 //! moments, and the replicas have applied them by the next poll.
 //!
-//! A courier that fails costs only time: replicas pull what they lack.
+//! A courier that fails costs only time: replicas pull what they lack. Meanwhile they answer nothing, so a shard's two
+//! replicas are on different *sides*, each with couriers of its own.
 
 use std::collections::BTreeMap;
 
 use plait_model::NodeId;
 use plait_protocol::Now;
 use plait_protocol::wire::peer::{Feed, Message};
-use plait_protocol::wire::round::Standing;
 
 use crate::round::relay::DIRECT_UP_TO;
 use crate::state::context::Context;
@@ -24,9 +24,25 @@ const KEEPERS_EACH: usize = 4;
 
 /// Sends each replica one message with the feeds for its shard.
 pub fn deliver(cx: &mut Context, feeds: Vec<Feed>) {
+    deliver_to(cx, None, feeds);
+}
+
+fn groups(cx: &Context) -> u16 {
+    cx.members().count().isqrt().max(1) as u16
+}
+
+fn side_of_courier(node: NodeId, groups: u16) -> usize {
+    usize::from(node.number / groups % 2)
+}
+
+/// The same for the replicas of one side, if that is given.
+fn deliver_to(cx: &mut Context, side: Option<usize>, feeds: Vec<Feed>) {
     let mut by_node = BTreeMap::<NodeId, Vec<Feed>>::new();
     for feed in feeds {
-        for &(node, _) in cx.directory().replicas(feed.shard) {
+        // So both sides are among the replicas that report a lane.
+        let sides = (feed.shard.number.count_ones() as usize..).map(|it| it % 2);
+        let replicas = cx.directory().replicas(feed.shard).iter().zip(sides);
+        for (&(node, _), _) in replicas.filter(|&(_, its)| side.is_none_or(|side| side == its)) {
             by_node.entry(node).or_default().push(feed.clone());
         }
     }
@@ -36,8 +52,8 @@ pub fn deliver(cx: &mut Context, feeds: Vec<Feed>) {
 /// When a node's own feeds leave, and by whom.
 #[derive(Default)]
 pub struct Outbound {
-    /// None if the site is small, or none of its group is fit.
-    couriers: Vec<NodeId>,
+    /// For each side. None if the site is small, or none of its group is fit.
+    couriers: [Vec<NodeId>; 2],
     /// When they next leave, while one round follows another.
     beat: Option<Now>,
     /// A poll has set that.
@@ -47,23 +63,30 @@ pub struct Outbound {
 
 impl Outbound {
     pub fn choose_couriers(&mut self, cx: &Context) {
-        self.couriers.clear();
-        let nodes = cx.members().count();
-        if nodes <= DIRECT_UP_TO {
+        self.couriers = Default::default();
+        if cx.members().count() <= DIRECT_UP_TO {
             return;
         }
-        let groups = nodes.isqrt() as u16;
-        let is_fit =
-            |&node: &NodeId| cx.directory().is_up(node) && cx.directory().standing(node) == Standing::Fit;
-        let group = cx.members().filter(|node| node.number % groups == cx.me().number % groups);
-        let (size, fit): (_, Vec<_>) = (group.clone().count(), group.filter(is_fit).collect());
-        // The first nodes have the replicas, and the last ones relay the rounds.
-        self.couriers.extend(fit.iter().skip(fit.len() * 2 / 3).take(size / KEEPERS_EACH));
+        let groups = groups(cx);
+        for (side, couriers) in self.couriers.iter_mut().enumerate() {
+            let is_meant = |&node: &NodeId| {
+                node.number % groups == cx.me().number % groups && side_of_courier(node, groups) == side
+            };
+            let all = cx.members().filter(is_meant);
+            let wanted = all.clone().count().div_ceil(KEEPERS_EACH);
+            let fit: Vec<_> = all.filter(|&node| cx.directory().welcomes_writers(node)).collect();
+            // The first nodes have the replicas, and the last ones relay the rounds.
+            couriers.extend(fit.iter().skip(fit.len() / 2).take(wanted));
+        }
+    }
+
+    fn is_direct(&self) -> bool {
+        self.couriers.iter().all(Vec::is_empty)
     }
 
     /// `busy` says that another round will follow.
     pub fn polled(&mut self, cx: &mut Context, busy: bool) {
-        if !busy || self.couriers.is_empty() {
+        if !busy || self.is_direct() {
             (self.beat, self.is_set) = (None, false);
         } else if !std::mem::replace(&mut self.is_set, true) {
             self.beat = Some(cx.now() + cx.pace().round * 3 / 8);
@@ -76,7 +99,7 @@ impl Outbound {
         match self.beat {
             None => {
                 // A courier waits too.
-                let gap = cx.pace().round / if self.couriers.is_empty() { 1 } else { 2 };
+                let gap = cx.pace().round / if self.is_direct() { 1 } else { 2 };
                 has_feeds && cx.paced(&mut self.pacer, gap)
             }
             Some(beat) if cx.now() < beat => {
@@ -91,15 +114,20 @@ impl Outbound {
     }
 
     pub fn send(&self, cx: &mut Context, feeds: Vec<Feed>) {
-        if self.couriers.is_empty() {
+        if self.is_direct() {
             return deliver(cx, feeds);
         }
-        let mut by_courier = BTreeMap::<NodeId, Vec<Feed>>::new();
-        for feed in feeds {
-            let part = usize::from(feed.shard.number) * self.couriers.len() / usize::from(feed.shard.of);
-            by_courier.entry(self.couriers[part]).or_default().push(feed);
+        for (side, couriers) in self.couriers.iter().enumerate() {
+            if couriers.is_empty() {
+                deliver_to(cx, Some(side), feeds.clone());
+            }
+            for (part, &courier) in couriers.iter().enumerate() {
+                let is_its = |feed: &&Feed| {
+                    usize::from(feed.shard.number) * couriers.len() / usize::from(feed.shard.of) == part
+                };
+                cx.send(courier, Message::PassOn(feeds.iter().filter(is_its).cloned().collect()));
+            }
         }
-        by_courier.into_iter().for_each(|(courier, feeds)| cx.send(courier, Message::PassOn(feeds)));
     }
 }
 
@@ -122,9 +150,13 @@ impl Courier {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        if self.waiting.is_empty() {
+            return;
+        }
         if self.bytes > URGENT || cx.now() >= self.leaves {
             self.bytes = 0;
-            deliver(cx, std::mem::take(&mut self.waiting));
+            let side = side_of_courier(cx.me(), groups(cx));
+            deliver_to(cx, Some(side), std::mem::take(&mut self.waiting));
         } else {
             cx.wake_at(self.leaves);
         }

@@ -151,10 +151,14 @@ async fn last_slow_write(
 
 /// Stops node 4 for `time` in each `period`.
 async fn throttle(sim: &Sim, time: Duration, period: Duration, times: u32) {
+    throttle_node(sim, node(0, 4), time, period, times).await
+}
+
+async fn throttle_node(sim: &Sim, node: NodeId, time: Duration, period: Duration, times: u32) {
     for _ in 0..times {
-        sim.world().set_paused(node(0, 4), true);
+        sim.world().set_paused(node, true);
         sim.sleep(time).await;
-        sim.world().set_paused(node(0, 4), false);
+        sim.world().set_paused(node, false);
         sim.sleep(period - time).await;
     }
 }
@@ -218,6 +222,33 @@ fn it_stays_away_for_longer_from_one_that_relapses() {
         };
         let homes = journey(sim, faults, ms(36_000)).await;
         assert!(matches!(homes[..], [4, _, 4, _]), "{homes:?}");
+    });
+}
+
+const LARGE: Shape = Shape { shards: 4, ..Shape::of(30) };
+
+#[test]
+fn a_large_site_does_not_keep_a_starved_cutter() {
+    case(&[LARGE], async |sim| {
+        let cutters = || {
+            let world = sim.world();
+            Vec::from_iter(world.nodes().into_iter().filter(|&it| world.node(it).unwrap().is_cutter()))
+        };
+        let [starved] = cutters()[..] else { panic!("{:?}", cutters()) };
+        throttle_node(sim, starved, ms(70), ms(100), 30).await;
+        assert!(matches!(cutters()[..], [other] if other != starved), "{:?}", cutters());
+    });
+}
+
+#[test]
+fn a_silent_courier_leaves_each_shard_a_current_replica() {
+    case(&[LARGE], async |sim| {
+        let (mut silent, client) = (None, open(sim, node(0, 10)).await);
+        sim.world().lose(move |_, to, message| match message {
+            Message::PassOn(_) => *silent.get_or_insert(to) == to,
+            _ => matches!(message, Message::Scan { .. }),
+        });
+        assert_eq!(Vec::from_iter(holders(sim, &client).await.iter().map(|number| number / 2)), [0, 1, 2, 3]);
     });
 }
 
