@@ -1,10 +1,11 @@
 //! Conflicts: a site has replaced a file, or changed it in place, without having seen another site's change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use plait_model::change::Verb;
 use plait_model::history::{Action, Reach, Step, seen};
+use plait_model::ids::SECOND;
 use plait_model::{Container, LaneId, NodeId, SiteId, Time};
 
 use crate::error::Result;
@@ -17,19 +18,25 @@ use crate::table::Cursor;
 /// The most paths that wait to be looked at, that one count looks at, and that are counted.
 const MOST: usize = 16 << 10;
 
+const RECENT: Time = 60 * SECOND;
+
 /// The last change of each side in the path's latest conflict, newest first. None if it has no conflict.
 pub fn sides(walk: &mut Walk) -> Result<Vec<Step>> {
     let site_of = |step: &Step| step.position.lane.author().site;
     // For each kind of lane, the later changes that had seen less of it than all that are newer still.
     let mut later = BTreeMap::<(SiteId, bool), Vec<(Time, Step)>>::new();
-    let mut sides: Vec<Step> = Vec::new();
+    let (mut sides, mut removers) = (Vec::<Step>::new(), BTreeSet::new());
     while let Some(Met { step, lags }) = walk.next()? {
+        removers.extend(step.action.removes().then_some(step.key.session));
         if step.action.removes() || matches!(step.action, Action::Attributes | Action::Mkdir) {
             continue;
         }
         let others =
             later.get(&(site_of(&step), step.position.lane.is_bulk())).map_or(&[][..], Vec::as_slice);
-        if let Some(&(_, other)) = others.get(others.partition_point(|&(seen, _)| seen >= step.key.time)) {
+        if let Some(&(_, other)) = others.get(others.partition_point(|&(seen, _)| seen >= step.key.time))
+// A journal or a temporary file, which each has removed again, is no loss to either.
+&& ![step, other].iter().all(|it| removers.contains(&it.key.session))
+        {
             sides.extend(sides.is_empty().then_some(other));
             sides.extend(sides.iter().all(|it| site_of(it) != site_of(&step)).then_some(step));
         }
@@ -55,9 +62,9 @@ pub struct Contested {
     /// Each has most of a name's hash and, in its lowest bits, the site that last wrote there.
     writers: Mutex<Vec<u32>>,
     slots: usize,
-    suspects: Mutex<std::collections::BTreeSet<Vec<u8>>>,
-    /// With the time of each one's conflict.
-    found: Mutex<BTreeMap<Vec<u8>, Time>>,
+    suspects: Mutex<BTreeSet<Vec<u8>>>,
+    /// With the time of each one's conflict, and whether that was old when it was found.
+    found: Mutex<BTreeMap<Vec<u8>, (Time, bool)>>,
 }
 
 impl Contested {
@@ -95,8 +102,11 @@ impl Contested {
         let reach = |name: &[u8]| {
             key::checked_container(name).map_or(Time::MAX, |it| reach.of_path(&it, key::path_of(name)))
         };
-        found.retain(|name, time| *time > reach(name));
-        let suspects = std::mem::take(&mut *self.suspects.lock());
+        found.retain(|name, (time, _)| *time > reach(name));
+        let mut suspects = std::mem::take(&mut *self.suspects.lock());
+        // Deletes make no suspects, and may have ended the latest.
+        let lately = now.sight.view.cut.time.saturating_sub(RECENT);
+        suspects.extend(found.extract_if(.., |_, (_, is_old)| !*is_old).map(|(name, _)| name));
         for name in suspects {
             let cursor = &mut Cursor::name(now.table, &name)?;
             let mut walk = Walk::new(cursor, &name, now.sight, reach(&name));
@@ -105,7 +115,7 @@ impl Contested {
                 self.suspect(&name);
             }
             let has_room = found.len() < MOST;
-            found.extend(time.filter(|_| has_room).map(|time| (name, time)));
+            found.extend(time.filter(|_| has_room).map(|time| (name, (time, time < lately))));
         }
         let mut counts = BTreeMap::new();
         found
