@@ -4,6 +4,7 @@ use plait_model::NodeId;
 use plait_model::disk::{Job, Outcome};
 use plait_protocol::wire::peer::{Errand, Message};
 use plait_protocol::wire::round::ToVoter;
+use plait_protocol::wire::round::demand::Demand;
 use plait_protocol::wire::roundup::Roundup;
 use plait_protocol::wire::tails::Tails;
 
@@ -174,6 +175,7 @@ impl Node {
                     cutter.receive(cx, from, message);
                 }
             }
+            Message::Demand(demand) => self.demand(from, demand),
             Message::Gathered(answers) => {
                 if let Some(cutter) = &mut self.cutter {
                     answers.into_iter().for_each(|(from, message)| cutter.receive(cx, from, message));
@@ -202,6 +204,16 @@ impl Node {
             | Message::Time { .. } => {
                 self.home.receive(cx, from, message);
             }
+        }
+    }
+
+    fn demand(&mut self, from: NodeId, demand: Demand) {
+        let cx = &mut self.cx;
+        match demand {
+            Demand::Probe { id, topology, of } => self.voter.probes.asked(cx, (from, id), topology, of),
+            Demand::Newest { id, newest } => self.voter.probes.answered(cx, from, id, newest),
+            Demand::Awaited(lane, end) => self.hastener.awaited(cx, lane, end),
+            Demand::Fed(lane, end) => self.cutter.iter_mut().for_each(|it| it.hasten(cx, lane, end)),
         }
     }
 

@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plait_model::{LaneId, Offset};
-use plait_protocol::wire::demand::Demand;
+use plait_model::{LaneId, Offset, Position, ShardId};
 use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::round::demand::Demand;
 use plait_protocol::{Now, ms};
 
 use crate::lane::keeper::Keepers;
+use crate::round::relay::DIRECT_UP_TO;
 use crate::round::voter::Voter;
 use crate::ship::shipper::Head;
 use crate::state::context::Context;
@@ -37,7 +38,9 @@ impl Hastener {
 
     pub fn advance(&mut self, cx: &mut Context, voter: &Voter, keepers: &mut Keepers) {
         let wanted = cx.take_hastened();
-        let (Some(gap), Some(cutter)) = (cx.pace().hastened, voter.cutter()) else { return self.awaited.clear() };
+        let (Some(gap), Some(cutter)) = (cx.pace().hastened, voter.cutter()) else {
+            return self.awaited.clear();
+        };
         for (lane, end) in wanted {
             match cx.keeper_of(lane) {
                 Some(keeper) if keeper == cx.me() => self.awaited(cx, lane, end),
@@ -52,10 +55,15 @@ impl Hastener {
         self.awaited.retain(|&lane, &mut (end, until)| cx.now() < until && cx.cuts().known.upto(lane) < end);
         let is_sealed = |lane, end| keepers.get(lane).is_some_and(|keeper| keeper.sealed() >= end);
         if self.awaited.iter().any(|(&lane, it)| is_sealed(lane, it.0)) && cx.paced(&mut self.feeding, gap) {
-            for (lane, (end, _)) in self.awaited.extract_if(.., |&lane, it| is_sealed(lane, it.0)) {
+            let sealed: Vec<_> = self.awaited.extract_if(.., |&lane, it| is_sealed(lane, it.0)).collect();
+            for (lane, (end, _)) in sealed {
+                // A large site's feeds go by couriers, at their own pace.
+                if cx.members().nth(DIRECT_UP_TO).is_none() {
+                    let awaited = [Position { lane, log: 0, end }];
+                    ShardId::all(cx.site().shards).for_each(|shard| keepers.feed_now(cx, shard, &awaited));
+                }
                 cx.send(cutter, Message::Demand(Demand::Fed(lane, end)));
             }
-            keepers.outbound.hasten(cx);
         }
     }
 }

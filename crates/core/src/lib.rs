@@ -8,6 +8,7 @@ mod copies;
 mod cutter;
 mod dispatch;
 mod floor;
+mod hastener;
 mod home;
 mod index;
 mod input;
@@ -32,6 +33,7 @@ use self::copies::repair::Repairer;
 use self::cutter::Cutter;
 use self::cutter::election::Election;
 use self::floor::Member;
+use self::hastener::Hastener;
 use self::home::Home;
 pub use self::home::{Local, Passed, Shortcut, Taken, Unfinished};
 use self::index::shards::Shards;
@@ -70,6 +72,7 @@ pub struct Node {
     voter: Voter,
     member: Member,
     relay: Relay,
+    hastener: Hastener,
     election: Election,
     cutter: Option<Cutter>,
     next_tick: Now,
@@ -100,6 +103,7 @@ impl Node {
             voter: Voter::new(&mut cx, had_data, notes),
             member: Member::new(&cx),
             relay: Relay::default(),
+            hastener: Hastener::default(),
             election: Election::new(clocks.now),
             cutter: None,
             next_tick: clocks.now,
@@ -250,6 +254,7 @@ impl Node {
             self.guard.advance(cx, &mut self.voter, &mut self.home);
             self.home.advance(cx, &mut self.voter, &mut self.keepers);
             self.shipper.advance(cx, |lane| self.keepers.get(lane));
+            self.hastener.advance(cx, &self.voter, &mut self.keepers);
             self.repairer.advance(cx);
             self.shards.advance(cx);
             self.voter.advance(cx, self.shards.has_news);

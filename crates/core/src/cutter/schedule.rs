@@ -26,7 +26,6 @@ impl Schedule {
 
     /// Whether a round that extends `cut` may begin now. It then counts as begun.
     pub fn allows(&mut self, cx: &mut Context, cut: &Cut) -> bool {
-        cx.take_hastened().into_iter().for_each(|(lane, end)| self.hasten(lane, end));
         self.awaited.retain(|&lane, &mut (end, rounds)| rounds > 0 && cut.upto(lane) < end);
         let hastened = cx.pace().hastened.filter(|_| !self.awaited.is_empty());
         let is_allowed = hastened.is_some_and(|gap| cx.paced(&mut self.hastened, gap))

@@ -151,7 +151,7 @@ impl Bereaved {
             .collect();
         self.suspects.retain(|conn, _| losses.contains_key(conn));
         losses.retain(|&conn, _| {
-            let ticket = *self.suspects.entry(conn).or_insert_with(|| voter.draw_ticket(cx));
+            let ticket = *self.suspects.entry(conn).or_insert_with(|| voter.ask_for_round(cx));
             voter.is_served(ticket) && voter.has_recalled_all()
         });
         for (&conn, loss) in &losses {

@@ -213,6 +213,7 @@ impl Roundup {
             self.ticket = Some(voter.draw_ticket(cx));
             self.skipped.extend(self.silent(cx).collect::<Vec<_>>());
         }
+        let had_goal = self.goal.is_some();
         let is_served = self.ticket.is_some_and(|ticket| voter.is_served(ticket));
         let cut = cx.cuts().published.as_ref().map(|(_, cut)| cut.clone());
         if let Some(cut) = cut.as_ref().filter(|_| is_served) {
@@ -231,6 +232,9 @@ impl Roundup {
             }
         }
         let lagging = cut.zip(self.goal.as_ref()).map(|(cut, goal)| self.lagging(voter, &cut, goal));
+        if let Some(goal) = self.goal.as_ref().filter(|_| !had_goal) {
+            goal.iter().for_each(|(&lane, &end)| cx.hasten(lane, end));
+        }
         if lagging.as_ref().is_some_and(Vec::is_empty) {
             return true;
         } else if self.asking.due(cx.now(), cx.pace().heartbeat) {

@@ -5,6 +5,7 @@ pub mod arbiter;
 pub mod briefings;
 pub mod echoes;
 mod impasse;
+mod probes;
 pub mod relay;
 pub mod topologies;
 pub mod voter;

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use plait_model::NodeId;
 use plait_protocol::wire::TopologyStamp;
-use plait_protocol::wire::demand::{Demand, Newest, Probed};
 use plait_protocol::wire::peer::{Message, RequestId};
+use plait_protocol::wire::round::demand::{Demand, Newest, Probed};
 use plait_protocol::wire::round::{Standing, Ticket};
 use plait_protocol::{Now, ms};
 
@@ -151,6 +151,10 @@ impl Probes {
     }
 
     pub fn answered(&mut self, cx: &mut Context, from: NodeId, id: RequestId, newest: Newest) {
+        if let Some(own) = self.own.as_mut().filter(|own| own.id == id) {
+            own.newest = Some(newest);
+            return cx.wake_now();
+        }
         let Some(inquiry) = self.inquiries.get_mut(&id) else { return };
         if inquiry.unheard.remove(&from) {
             inquiry.newest.nodes += newest.nodes;
@@ -159,7 +163,9 @@ impl Probes {
         if inquiry.newest.nodes >= inquiry.needed
             && let Some(Inquiry { askers, newest, .. }) = self.inquiries.remove(&id)
         {
-            askers.into_iter().for_each(|(to, id)| send(cx, to, Demand::Newest { id, newest: newest.clone() }));
+            askers
+                .into_iter()
+                .for_each(|(to, id)| send(cx, to, Demand::Newest { id, newest: newest.clone() }));
         }
     }
 
@@ -170,7 +176,8 @@ impl Probes {
             return cx.wake_at(self.pacer.next());
         }
         let (askers, asked) = (Vec::from_iter(std::mem::take(&mut self.queued)), divide(cx));
-        let others = askers.iter().map(|it| it.0).chain(asked.iter().map(|it| it.0)).filter(|&it| it != cx.me());
+        let others =
+            askers.iter().map(|it| it.0).chain(asked.iter().map(|it| it.0)).filter(|&it| it != cx.me());
         let gap = (GAP_EACH * others.count() as u32).min(cx.pace().heartbeat / 4);
         self.pacer.book(cx.now(), if is_large(cx) { gap.max(LEAST_GAP) } else { gap });
         self.inquire(cx, askers, asked, cx.majority());

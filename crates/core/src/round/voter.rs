@@ -18,6 +18,7 @@ use plait_protocol::{Error, Now};
 use super::absences::Absences;
 use super::echoes::Echoes;
 use super::impasse::Impasse;
+use super::probes::{Outcome, Probes};
 use crate::state::context::Context;
 
 /// No cutter's term. The stored cut has it until a disk that was empty has caught up, since a site that waits
@@ -88,8 +89,12 @@ pub struct Voter {
     first_ticket: Ticket,
     drawn: Ticket,
     served: Option<Ticket>,
-    /// The last ticket that the cutter has been told of. Later callers share one that it has not.
+    /// The last ticket that a probe or the cutter has been given. Later callers share one that neither has.
     sent: Ticket,
+    /// The last that only a round can serve, and the last of those that the cutter has been told of.
+    for_round: Ticket,
+    told: Ticket,
+    pub probes: Probes,
     /// When those that are not served yet were sent.
     sent_at: VecDeque<(Ticket, Now)>,
     followed: Option<Followed>,
@@ -129,6 +134,9 @@ impl Voter {
             drawn: first_ticket,
             served: None,
             sent: first_ticket,
+            for_round: first_ticket,
+            told: first_ticket,
+            probes: Probes::default(),
             sent_at: VecDeque::new(),
             followed: None,
             may_nudge: false,
@@ -217,11 +225,6 @@ impl Voter {
         self.informed_at.is_some_and(|at| cx.now() < at + within)
     }
 
-    /// Whether it has all that was published by `time`.
-    pub fn is_informed_of(&self, time: Now) -> bool {
-        self.informed_at > Some(time)
-    }
-
     /// Until when its published cut is recent enough for a read, without further word from a majority.
     pub fn recent_until(&self, cx: &Context) -> Now {
         self.informed_at.map_or(Now::ZERO, |at| at + cx.pace().suspicion * 2)
@@ -243,7 +246,7 @@ impl Voter {
         self.clock.map_or(cx.wall(), |(time, at)| later(time, cx.now() - at))
     }
 
-    /// Asks for a round that begins after this moment.
+    /// Asks for a cut with all that the site has published by now.
     pub fn draw_ticket(&mut self, cx: &mut Context) -> Ticket {
         if self.drawn == self.sent {
             self.drawn += 1;
@@ -252,7 +255,14 @@ impl Voter {
         self.drawn
     }
 
-    /// Whether the published cut is from a round that began after the ticket was drawn.
+    /// Asks for a round that begins after this moment.
+    pub fn ask_for_round(&mut self, cx: &mut Context) -> Ticket {
+        self.for_round = self.draw_ticket(cx);
+        cx.wake_now();
+        self.for_round
+    }
+
+    /// Whether the published cut is what the ticket asked for.
     pub fn is_served(&self, ticket: Ticket) -> bool {
         self.served >= Some(ticket)
     }
@@ -262,18 +272,40 @@ impl Voter {
     }
 
     fn want(&mut self, now: Now) -> Option<Want> {
-        if self.drawn > self.sent {
+        if self.for_round > self.told {
             while self.sent_at.pop_front_if(|&mut (_, at)| at + TICKET_LASTS < now).is_some() {}
             self.sent_at.push_back((self.drawn, now));
+            (self.sent, self.for_round, self.told) = (self.drawn, self.drawn, self.drawn);
         }
-        self.sent = self.drawn;
-        (!self.is_served(self.drawn)).then_some(Want { ticket: self.drawn, admit: !self.counts() })
+        (!self.is_served(self.told)).then_some(Want { ticket: self.told, admit: !self.counts() })
     }
 
-    /// Asks the cutter for a round if there is a new ticket, or `news` that it has not been nudged about.
+    /// Serves tickets by probes, and leaves them to a round if that fails. They are served in order.
+    fn probe(&mut self, cx: &mut Context) {
+        match self.probes.take_outcome(cx) {
+            Some(Outcome::Served(ticket)) => {
+                self.served = self.served.max(Some(ticket));
+                cx.wake_now();
+            }
+            Some(Outcome::Failed(ticket)) if !self.is_served(ticket) => self.for_round = self.drawn,
+            _ => {}
+        }
+        // Only rounds bring the site's other news, without which the node must soon stop reading.
+        let is_in_touch = self.counts() && cx.now() < self.recent_until(cx) && !self.site_is_waiting(cx);
+        if self.drawn > self.sent && !is_in_touch {
+            self.for_round = self.drawn;
+        } else if self.drawn > self.sent && !self.probes.is_probing() && self.is_served(self.for_round) {
+            self.sent = self.drawn;
+            self.probes.begin(cx, self.drawn);
+        }
+        self.probes.advance(cx);
+    }
+
+    /// Asks the cutter for a round if a new ticket needs one, or if there is `news` that it has not been nudged about.
     pub fn advance(&mut self, cx: &mut Context, news: bool) {
+        self.probe(cx);
         if let Some(cutter) = self.cutter()
-            && (self.drawn > self.sent || (news && self.may_nudge))
+            && (self.for_round > self.told || (news && self.may_nudge))
         {
             self.may_nudge = false;
             cx.send(cutter, Message::ToCutter(ToCutter::Nudge(self.want(cx.now()))));

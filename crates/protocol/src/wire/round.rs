@@ -1,5 +1,7 @@
 //! The messages of a round, in which a cutter gathers progress, proposes a cut and publishes it.
 
+pub mod demand;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use plait_model::access::{Bearer, Policy};

@@ -20,6 +20,7 @@ mod locks;
 mod lost;
 mod names;
 mod old_disks;
+mod on_demand;
 mod operations;
 mod promises;
 mod regressions;

@@ -161,7 +161,7 @@ impl Errands {
     }
 
     pub fn vouch(&mut self, cx: &mut Context, voter: &mut Voter, caller: Caller) {
-        let ticket = voter.draw_ticket(cx);
+        let ticket = voter.ask_for_round(cx);
         self.start(cx, None, caller, Task::Vouch(ticket));
     }
 

@@ -92,7 +92,7 @@ impl Proxies {
         self.taken.retain(|_, taken| cx.now() < taken.since + LASTS);
         for taken in self.taken.values_mut().filter(|taken| taken.is_given && taken.ticket.is_none()) {
             doubt::vouch(cx);
-            taken.ticket = Some(voter.draw_ticket(cx));
+            taken.ticket = Some(voter.ask_for_round(cx));
         }
         if self.asking.due(cx.now(), ASK_EVERY) {
             self.sent.values().for_each(|sent| sent.ask(cx));

@@ -31,12 +31,10 @@ impl Reading {
         }
     }
 
-    /// Whether the site may have published much more than the node knows of, or anything for a call that is
-    /// to catch its session up.
+    /// Whether the site may have published much more than the node knows of.
     pub fn needs_a_round(&self, cx: &Context, voter: &Voter) -> bool {
         match (&self.at, &self.read) {
             (At::Pinned(_), _) | (At::Published(_), Read::Nothing) => false,
-            (At::Latest, Read::Nothing) => !voter.is_informed_of(self.since),
             _ => self.since >= voter.recent_until(cx),
         }
     }

@@ -5,14 +5,21 @@ use std::collections::BTreeSet;
 use plait_model::{CutName, LaneId, NodeId, Offset};
 use serde::{Deserialize, Serialize};
 
-use super::TopologyStamp;
-use super::peer::RequestId;
+use crate::wire::TopologyStamp;
+use crate::wire::peer::RequestId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Demand {
     /// Asks for the newest cuts. Only a node that has caught up, and has this topology, answers.
-    Probe { id: RequestId, topology: TopologyStamp, of: Probed },
-    Newest { id: RequestId, newest: Newest },
+    Probe {
+        id: RequestId,
+        topology: TopologyStamp,
+        of: Probed,
+    },
+    Newest {
+        id: RequestId,
+        newest: Newest,
+    },
     /// To a lane's keeper: a call waits for a cut that takes the lane this far.
     Awaited(LaneId, Offset),
     /// To the cutter: the keeper has sealed that much, and has sent its index entries.
