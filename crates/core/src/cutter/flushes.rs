@@ -32,6 +32,7 @@ struct Ask {
     via: Option<NodeId>,
     /// By the cut of the round under way.
     is_done: bool,
+    lacks_copies: bool,
 }
 
 impl Ask {
@@ -45,7 +46,15 @@ pub struct Flushes(BTreeMap<Flush, Ask>);
 
 impl Flushes {
     pub fn ask(&mut self, cx: &Context, round: u64, flush: Flush, losses: u32, via: NodeId) {
-        let new = Ask { round, losses, covered: None, asked: cx.now(), via: None, is_done: false };
+        let new = Ask {
+            round,
+            losses,
+            covered: None,
+            asked: cx.now(),
+            via: None,
+            is_done: false,
+            lacks_copies: false,
+        };
         let ask = self.0.entry(flush).or_insert(new);
         (ask.asked, ask.via) = (cx.now(), Some(via).filter(|&via| via != cx.me()).or(ask.via));
     }
@@ -86,9 +95,15 @@ impl Flushes {
                 }
                 holds
             });
+            ask.lacks_copies = round >= ask.round + HASTENED;
             wants_round |= !ask.is_done && round < ask.round + HASTENED;
         }
         wants_round
+    }
+
+    /// Whether one that the cut covers has been judged in vain.
+    pub fn lack_copies(&self) -> bool {
+        self.0.values().any(|ask| ask.lacks_copies && !ask.is_done)
     }
 
     pub fn done(&self) -> impl Iterator<Item = Position> {

@@ -390,7 +390,11 @@ impl Cutter {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        let step = self.roster.step;
         self.roster.review(cx);
+        // Every site's streams to and from a node that has fallen silent stand still until they hear of that.
+        let has_news = self.roster.step > step;
+        self.wanted |= has_news;
         self.flushes.expire(cx.now());
         let cut = self.visible();
         self.stragglers.note(cx.now(), &cut);
@@ -408,7 +412,7 @@ impl Cutter {
                 .iter()
                 .for_each(|message| self.spread(cx, message));
         }
-        if self.sites.are_digests_due(cx) {
+        if self.sites.are_digests_due(cx) || has_news {
             let complete = self.is_publishing(cx) && status::is_complete(cx, &self.roster, &cut);
             let cut = (&cut, self.published.is_some());
             self.sites.send_digests(
@@ -434,6 +438,9 @@ impl Cutter {
             let counted = |(&node, it): (&NodeId, &Attendee)| it.report.is_some() || !cx.is_active(node);
             if self.roster.attendees.iter().all(counted) || cx.now() > self.since + cx.repair_after() {
                 census::order_repairs(cx, &self.roster, &settled, Presence::Down);
+            }
+            if self.flushes.lack_copies() && cx.now() > self.since + cx.pace().suspicion {
+                census::order_repairs(cx, &self.roster, &settled, Presence::Up);
             }
         }
     }

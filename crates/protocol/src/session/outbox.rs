@@ -87,10 +87,6 @@ impl Outbox {
         self.queue.get(self.sent).map(|queued| &queued.op)
     }
 
-    pub fn may_be_stored(&self, seq: Seq) -> bool {
-        self.queue.iter().any(|queued| queued.op.seq == seq && queued.attempts > 0)
-    }
-
     /// For the operations under one claim.
     pub fn replace_grants(&mut self, old: &[Grant], new: &[Grant]) {
         self.ops_mut().filter(|op| op.locks == old).for_each(|op| op.locks = new.to_vec());

@@ -5,7 +5,7 @@
 //! writes. To all other callers the locks stay lost.
 
 use plait_model::query::Stat;
-use plait_model::{Change, Path, Time, path};
+use plait_model::{Change, OrderKey, Path, SessionId, Time, path};
 
 use super::Session;
 use crate::wire::client::{At, Call, CallId, Op, Read, Request, Response, Seq, Value};
@@ -19,6 +19,9 @@ pub(super) struct Reclaim {
     /// This write and all later ones wait.
     pub seq: Seq,
     path: Path,
+    key: OrderKey,
+    /// What it removes has gone, and the next question is who removed it.
+    is_gone: bool,
     /// For a removal: what it had found began before this.
     removes: Option<Time>,
     lost: Vec<Grant>,
@@ -49,6 +52,8 @@ impl<W> Session<W> {
         self.reclaim = Some(Reclaim {
             seq: op.seq,
             path,
+            key: OrderKey { time: op.time, session: self.id },
+            is_gone: false,
             removes,
             lost: op.locks.clone(),
             regained: Vec::new(),
@@ -69,6 +74,11 @@ impl<W> Session<W> {
                 Some((call, grant)) => (call, Some(grant)),
                 None => return self.forfeited = reclaim.seq,
             },
+            None if reclaim.is_gone => {
+                let since = OrderKey { time: reclaim.key.time - 1, session: SessionId::MAX };
+                let read = Read::Tenure { path: reclaim.path.clone(), below: false, since };
+                (Call::Read { at: At::Latest, read }, None)
+            }
             None => {
                 let parent = path::ancestors(reclaim.path.as_bytes()).find_map(|dir| Path::file(dir).ok());
                 let paths = [reclaim.path.clone()].into_iter().chain(parent).collect();
@@ -102,21 +112,28 @@ impl<W> Session<W> {
             (Ok(Response { value: Value::Stats(found), .. }), None) if self.still_holds(&reclaim, found) => {
                 self.outbox.replace_grants(&reclaim.lost, &reclaim.regained)
             }
+            (Ok(Response { value: Value::Stats(found), .. }), None)
+                if reclaim.removes.is_some() && !reclaim.is_contested && matches!(found[..], [None, ..]) =>
+            {
+                self.reclaim = Some(Reclaim { is_gone: true, ..reclaim })
+            }
+            (Ok(Response { value: Value::Tenure(end), .. }), None) if *end == reclaim.key => {
+                self.outbox.replace_grants(&reclaim.lost, &reclaim.regained)
+            }
             _ => self.forfeited = reclaim.seq,
         }
         self.tend_reclaim(now);
         true
     }
 
-    /// Whether the name and its directory are as the write had found them, or as it leaves them.
+    /// Whether the name and its directory are as the write had found them, or as a creation leaves them.
     fn still_holds(&self, reclaim: &Reclaim, found: &[Option<Stat>]) -> bool {
         let began = |stat: &Stat| stat.lineage.born.or(stat.last);
         match (found, reclaim.removes) {
             ([Some(stat), ..], None) => began(stat).is_some_and(|key| key.session == self.id),
             ([None, parent @ ..], None) => parent.iter().all(Option::is_some),
             ([Some(stat), ..], Some(claimed)) => began(stat).is_none_or(|key| key.time <= claimed),
-            ([None, ..], Some(_)) => self.outbox.may_be_stored(reclaim.seq) && !reclaim.is_contested,
-            ([], _) => false,
+            _ => false,
         }
     }
 }

@@ -188,3 +188,38 @@ fn an_excused_doubt_still_keeps_the_dead_node_from_removal() {
         sees(sim, &client, "hidden", "x").await;
     });
 }
+
+/// Its disk stays, but for the write.
+#[test]
+fn a_note_is_erased_before_the_two_acknowledge_more() {
+    unsettled_case(&[Shape::of(4)], async |sim| {
+        kill(sim, DEAD).await;
+        let pair = [RESTARTED, DEAD];
+        let apart = sim.world().lose(move |from, to, _| pair.contains(&from) != pair.contains(&to));
+        // Neither hears of the other in a round.
+        let silent =
+            sim.world().lose(move |from, _, it| pair.contains(&from) && matches!(it, Message::ToVoter(_)));
+        sim.world().start(DEAD);
+        let writer = open(sim, RESTARTED).await;
+        writer.put("hidden", "x").await.unwrap();
+        assert_eq!(writer.home(), Some(RESTARTED));
+        writer.kill();
+        pair.into_iter().for_each(|node| sim.world().end_process(node, Crash::PowerLoss));
+        assert!(sim.world().damage_a_batch(RESTARTED));
+        sim.world().heal([apart, silent]);
+        sim.world().start(RESTARTED);
+        sim.sleep(SOON).await;
+        assert_eq!(open(sim, HOME).await.session.status().await.unwrap().hiding, ["s0-2"]);
+    });
+}
+
+#[test]
+fn a_node_that_has_restarted_beside_a_dead_one_gets_ready_unasked() {
+    unsettled_case(&[Shape::of(5)], async |sim| {
+        kill(sim, DEAD).await;
+        restart(sim, RESTARTED).await;
+        sim.sleep(SOON).await;
+        let status = open(sim, HOME).await.session.status().await.unwrap();
+        assert!(status.nodes.iter().all(|it| !it.up || !it.in_doubt), "{status:?}");
+    });
+}

@@ -51,3 +51,19 @@ fn a_node_that_dies_or_pauses_holds_writes_up_briefly() {
         });
     }
 }
+
+#[test]
+fn flushes_go_on_without_the_node_that_had_the_only_remote_copy() {
+    for victim in 0..3 {
+        unsettled_case(&[THREE, Shape { remote_copies: 1, ..THREE }], async move |sim| {
+            for home in (0..3).map(|it| node(0, it)) {
+                publish(sim, home, &home.to_string(), "data").await;
+            }
+            sim.sleep(SOON).await;
+            sim.world().end_process(node(1, victim), Crash::PowerLoss);
+            let client = open(sim, node(0, 0)).await;
+            client.put("f", "data").await.unwrap();
+            client.flush(ms(2000)).await.unwrap();
+        });
+    }
+}

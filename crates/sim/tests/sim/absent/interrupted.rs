@@ -1,4 +1,4 @@
-//! Creations that a restart of their site interrupts.
+//! Creations and removals that a restart of their site interrupts.
 
 use plait_client::Error;
 use plait_model::SiteId;
@@ -36,5 +36,33 @@ fn an_interrupted_creation_spares_a_rivals_file() {
         assert_eq!(client.put("f", "ours").await.map(drop), Err(Error::LockLost));
         assert_eq!(claim.release().await, Err(Error::LockLost));
         assert_eq!(text(&client, "f").await.as_deref(), Some("theirs"));
+    });
+}
+
+#[test]
+fn of_two_removals_across_a_restart_one_succeeds() {
+    case(&[THREE, THREE], async |sim| {
+        let (client, rival) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        let path = plait_client::Path::file("f").unwrap();
+        for step in 0..8 {
+            publish(sim, node(0, 0), "f", "x").await;
+            client.session.await_site().await.unwrap();
+            let claim = client.session.reserve(&path).await.unwrap();
+            let restart = async {
+                sim.sleep(ms(1) * step / 2).await;
+                restart_site(sim, SiteId(0));
+            };
+            let remove =
+                async { client.write("f", Effect::Delete).await.map(drop).and(claim.release().await) };
+            futures::join!(remove, restart).0.unwrap();
+        }
+        publish(sim, node(0, 0), "f", "x").await;
+        let _claim = client.session.reserve(&path).await.unwrap();
+        restart_site(sim, SiteId(0));
+        let theirs = rival.session.reserve(&path).await.unwrap();
+        rival.write("f", Effect::Delete).await.unwrap();
+        theirs.release().await.unwrap();
+        sim.sleep(AGES * 2).await;
+        assert_eq!(client.write("f", Effect::Delete).await.map(drop), Err(Error::LockLost));
     });
 }
