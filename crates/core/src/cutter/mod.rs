@@ -23,6 +23,7 @@ mod quorum;
 mod rivalry;
 mod roster;
 mod schedule;
+mod sightings;
 mod sites;
 mod status;
 mod status_calls;
@@ -36,7 +37,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::history::seen::Seen;
 use plait_model::status::{FloorStatus, Status};
 use plait_model::{Cut, CutName, LaneId, NodeId, Position};
 use plait_protocol::wire::access::Notice;
@@ -59,6 +59,7 @@ use self::late::Late;
 use self::quorum::Quorum;
 use self::roster::{Attendee, Roster};
 use self::schedule::Schedule;
+use self::sightings::Sightings;
 use self::sites::Sites;
 use self::status_calls::StatusCalls;
 use self::storing::Storing;
@@ -84,7 +85,7 @@ enum Phase {
 }
 
 pub struct Cutter {
-    seen: Seen,
+    sightings: Sightings,
     pub since: Now,
     pub precedence: Precedence,
     /// The round under way, or the last.
@@ -168,7 +169,7 @@ impl Cutter {
             stragglers: Stragglers::default(),
             outlook: None,
             surveyor: Surveyor::new(cx),
-            seen: cx.floor().seen.clone(),
+            sightings: Sightings::new(cx),
             checks: Checks::new(cx),
             hollow: true,
             late: Late::default(),
@@ -501,7 +502,7 @@ impl Cutter {
         let (waiting, admitting) = (self.catch_up.waiting.is_some(), self.tickets.are_admitting());
         let is_unheard = |&node: &NodeId| self.roster.presence(node) != Presence::Up;
         let poll = Poll {
-            seen: self.seen.clone(),
+            seen: self.sightings.seen.clone(),
             round: self.round,
             quorate: self.quorate,
             precedence: self.precedence,
@@ -644,14 +645,13 @@ impl Cutter {
                 || is_shown_elsewhere()
         });
         let is_barred = |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
-        cx.topology().sites.iter().for_each(|site| self.seen.extend_to(site.id, base.time));
-        offers.iter().for_each(|(offer, _)| self.seen.note(offer.lane, offer.time));
         let mut cut = closure::extend(&base, &offers, &cx.topology().lost, &bar, is_barred);
         // What follows a declaration sorts after it, also if its time is another site's. No typo uses up the clock.
         let declared = cx.topology().lost.iter().map(|lost| lost.time).max().unwrap_or(0);
         cut.time = cut.time.max(declared.min(cx.wall().saturating_add(MOST_AHEAD)));
         self.late.note_taken(cx, &mut self.checks, &cut);
         self.base = Arc::new(cut);
+        self.sightings.note(cx, &base, &offers, &self.base);
     }
 
     /// Ends a round whose cut a majority has stored. While the site waits, the tickets stay for a later one.

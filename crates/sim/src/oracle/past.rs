@@ -35,6 +35,10 @@ impl Oracle {
 
     /// The writer of a conflict's last side has not seen the other.
     pub fn check_conflict(&mut self, path: &Path, times: [Time; 2]) {
+        // A node cannot tell what an early session has seen at another.
+        if self.sessions.iter().any(|it| it.early) {
+            return;
+        }
         self.checks.count("conflicts");
         let writes = self.files.writes(path);
         let [earlier, later] =
