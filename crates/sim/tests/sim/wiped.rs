@@ -126,7 +126,12 @@ fn a_site_with_old_disks_hears_the_bar_before_it_takes_a_rename() {
             sim.sleep(ms(1000)).await;
             sim.world().heal(slow);
         };
-        let renaming = async { open(sim, node(1, 0)).await.rename("f", "g").await };
+        let renaming = async {
+            let renamer = open(sim, node(1, 0)).await;
+            renamer.rename("f", "g").await?;
+            renamer.session.publish().await.unwrap();
+            Ok(())
+        };
         match futures::future::join(renaming, healing).await.0 {
             Ok(()) => assert_eq!(read(sim, node(1, 0), "g").await.unwrap(), "v2"),
             Err(error) => assert!(matches!(error, plait_client::Error::Expired(_)), "{error}"),
