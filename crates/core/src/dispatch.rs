@@ -10,6 +10,7 @@ use plait_protocol::wire::tails::Tails;
 
 use crate::copies::outcomes;
 use crate::input::Input;
+use crate::lane::queued::SecondCopy;
 use crate::lane::roundup;
 use crate::round::voter::{self, Route};
 use crate::round::{briefings, relay, topologies};
@@ -111,8 +112,13 @@ impl Node {
         let Some(message) = self.topologies.screen(cx, from, message) else { return };
         let Some(message) = self.voter.absences.screen(cx, from, message) else { return };
         match message {
-            Message::Copy { run, hurried, bar_checksum, restarts } => {
-                self.holder.copy(cx, (from, bar_checksum, restarts), &run, hurried)
+            Message::Copy { run, after, hurried, bar_checksum, restarts } => {
+                let (keeper, lane, batches) = (from, run.lane, run.verify());
+                self.holder.copy(
+                    cx,
+                    SecondCopy { keeper, lane, batches, after, bar_checksum, restarts },
+                    hurried,
+                )
             }
             Message::Topology(_) | Message::Introduction(_) => {}
             Message::Access(notice) => self.guard.receive(cx, &self.voter, from, *notice),
@@ -123,7 +129,12 @@ impl Node {
                 cx.raise_bar(bar);
                 self.keepers.copied(cx, (from, restarts), lane, &range)
             }
-            Message::Tails(it) => self.copies.receive(cx, &self.keepers, self.home.lanes(), from, it),
+            Message::Tails(it) => {
+                if let Tails::AskCopied { .. } = it {
+                    self.holder.drop_copies_from(from);
+                }
+                self.copies.receive(cx, &self.keepers, self.home.lanes(), from, it)
+            }
             Message::Pull(pull) => self.shipper.pull(cx, from, pull),
             Message::Awaited(lane) => cx.note_awaited(lane),
             Message::Stop { stream } => self.shipper.stop(from, stream),

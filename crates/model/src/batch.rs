@@ -117,12 +117,14 @@ impl Batch {
             codec::encode_into(&index.unproven, &mut buffer);
         }
         index.sealed.iter().for_each(|sealed| codec::encode_into(sealed, &mut buffer));
-        if !index.cleared.is_empty() || !index.staged.is_empty() {
+        let has_staged = !index.staged.is_empty() || index.follows.is_some();
+        if !index.cleared.is_empty() || has_staged {
             codec::encode_into(&index.cleared, &mut buffer);
         }
-        if !index.staged.is_empty() {
+        if has_staged {
             codec::encode_into(&index.staged, &mut buffer);
         }
+        index.follows.iter().for_each(|follows| codec::encode_into(follows, &mut buffer));
         let header = Header {
             lane,
             start,
@@ -172,7 +174,10 @@ impl Outline {
             (index.cleared, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         }
         if !rest.is_empty() {
-            index.staged = codec::decode(rest, "batch index")?;
+            (index.staged, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+        }
+        if !rest.is_empty() {
+            index.follows = Some(codec::decode(rest, "batch index")?);
         }
         Ok(index)
     }
@@ -203,10 +208,14 @@ pub struct BatchIndex<'a> {
     /// chunk is acknowledged before a sealed batch clears it. This follows that, unless it is empty and last.
     #[serde(skip)]
     pub cleared: Vec<(LogId, Offset)>,
-    /// The blocks that none of its records names, so that each can be verified by itself. This comes last, unless it is
-    /// empty, and batches from before 0.10.0 lack it.
+    /// The blocks that none of its records names, so that each can be verified by itself. This follows that, unless it
+    /// is empty and last, and batches from before 0.10.0 lack it.
     #[serde(skip)]
     pub staged: Vec<Block>,
+    /// The author and its partner write the batch only once they have synced all before this offset, or that is sealed. So a
+    /// gap there is no torn write. This comes last, unless `sealed` says as much, and batches from before 0.10.0 lack it.
+    #[serde(skip)]
+    pub follows: Option<Offset>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,7 +1,8 @@
 //! The author of a lane: it multiplexes its writers' logs into batches, one group commit each.
 //!
 //! A write is acknowledged only once the lane itself shows that it may have been. That takes a later sealed batch
-//! if the write borrows, or was made behind one that was still unsealed. If no other comes, that batch is empty.
+//! if the write borrows, or if its batch was full too soon to [follow](BatchIndex::follows) the one before. If no other
+//! comes, that later batch is empty.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -18,14 +19,12 @@ use plait_protocol::wire::client::{Op, Seq};
 use plait_protocol::{Error, Now};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::state::beat::next_batch;
+use super::closing::{Closing, InFlight, Urgency};
 use crate::state::context::Context;
 use crate::state::io::ConnId;
 
 /// A batch this large goes out without waiting for the one before.
 const FULL: usize = 1 << 20;
-/// So many paced batches may be unsealed, so that one slow seal does not hold up the next.
-const IN_FLIGHT: usize = 4;
 /// Writers are held off while this much is unsealed.
 const CONGESTED: u64 = 16 << 20;
 /// With what else a batch holds, an operation this large still fits one message.
@@ -85,11 +84,11 @@ pub struct Ack {
     pub conn: ConnId,
     pub seq: Seq,
     pub position: Position,
-    /// A sealed batch must say that the lane was sealed this far.
-    awaits: Offset,
+    /// A sealed batch must say this much.
+    awaits: Stated,
     /// A later batch must [clear](BatchIndex::cleared) it.
     borrows: bool,
-    is_eager: bool,
+    urgency: Urgency,
     pub staged: Vec<(Seq, Piece)>,
     /// The bar must still allow it.
     pub claim: Claim,
@@ -119,10 +118,23 @@ struct OpenChunk {
     records: Vec<(Path, Time, Range<usize>)>,
 }
 
+/// What a batch says of those before it. See [`BatchIndex::sealed`] and [`BatchIndex::follows`].
+#[derive(Clone, Copy, Default)]
+struct Stated {
+    sealed: Offset,
+    follows: Offset,
+}
+
+impl Stated {
+    fn covers(self, other: Stated) -> bool {
+        self.sealed >= other.sealed && self.follows >= other.follows
+    }
+}
+
 struct Unsealed {
     end: Offset,
-    /// See [`BatchIndex::sealed`].
-    states: Offset,
+    made: Now,
+    states: Stated,
     acks: Vec<Ack>,
 }
 
@@ -141,20 +153,18 @@ pub struct Author {
     /// Container, NUL, directory.
     hinted: FxHashSet<Box<[u8]>>,
     hinted_bytes: usize,
-    /// Batches that are finished and wait to be taken by the keeper.
-    finished: Vec<Batch>,
+    /// Batches that are finished and wait to be taken by the keeper, and what each follows.
+    finished: Vec<(Batch, Offset)>,
     unsealed: VecDeque<Unsealed>,
     /// Those that are sealed, and wait for a batch that says so.
     waiting: Vec<Ack>,
-    /// How far the last sealed batch says that the lane was sealed.
-    stated: Offset,
+    /// By the last sealed batch.
+    stated: Stated,
     /// For the open batch.
     cleared: Vec<(LogId, Offset)>,
     /// One of `waiting` needs the open batch, even if that stays empty.
     is_owed: bool,
-    not_before: Now,
-    /// The open batch has an operation of an eager log.
-    is_awaited: bool,
+    closing: Closing,
     last_size: usize,
     pub last_sealed_at: Now,
 }
@@ -182,11 +192,10 @@ impl Author {
             finished: Vec::new(),
             unsealed: VecDeque::new(),
             waiting: Vec::new(),
-            stated: 0,
+            stated: Stated::default(),
             cleared: Vec::new(),
             is_owed: false,
-            not_before: Now::ZERO,
-            is_awaited: false,
+            closing: Closing::default(),
             last_size: 0,
             last_sealed_at: Now::ZERO,
         }
@@ -272,9 +281,9 @@ impl Author {
                     conn: log.conn,
                     seq: 0,
                     position,
-                    awaits: 0,
+                    awaits: Stated::default(),
                     borrows: false,
-                    is_eager: log.eager,
+                    urgency: Urgency::None,
                     staged: Vec::new(),
                     claim: Claim::default(),
                 },
@@ -306,11 +315,13 @@ impl Author {
             chunk.part = if op.more { Part::More } else { Part::Last };
         }
         log.mid_change = op.more;
+        let urgency = if log.eager { Urgency::Eager } else { Urgency::None };
+        chunk.ack.urgency = chunk.ack.urgency.max(urgency);
+        self.closing.urge(urgency);
         if self.data.len() + self.index_bytes >= FULL {
             self.finish(cx);
         }
         if log.eager {
-            self.is_awaited = true;
             cx.hurry_for_own_writer();
         }
         if !self.finished.is_empty() {
@@ -432,15 +443,18 @@ impl Author {
         let cleared = std::mem::take(&mut self.cleared);
         let staged = self.chunks.iter().flat_map(|chunk| &chunk.ack.staged);
         let staged = staged.filter_map(|(_, piece)| piece.block()).collect();
-        let index = BatchIndex { topology, chunks, hints, claims, unproven, sealed, cleared, staged };
+        let states = self.statement(cx);
+        let follows = (states.follows > states.sealed).then_some(states.follows);
+        let index =
+            BatchIndex { topology, chunks, hints, claims, unproven, sealed, cleared, staged, follows };
         let batch =
             Batch::finish(self.lane, self.end, std::mem::replace(&mut self.data, vec![0; HEADER]), &index);
         self.end = batch.header.end();
         if !self.chunks.is_empty() {
             self.last_size = batch.bytes.len().min(FULL) * 5 / 4;
         }
-        (self.not_before, self.is_awaited, self.is_owed) =
-            (next_batch(cx.now(), cx.pace().batch), false, false);
+        self.closing.closed(cx.now(), cx.pace().batch);
+        self.is_owed = false;
         let ack = |chunk: OpenChunk| {
             // Neither a staged block nor the first part of a change is a write yet.
             let (borrows, writes) = match chunk.part {
@@ -449,15 +463,15 @@ impl Author {
                 Part::Last => (true, true),
             };
             let awaits = match (borrows, writes) {
-                (true, _) => self.end,
-                (false, true) => batch.header.start,
-                (false, false) => 0,
+                (true, _) => Stated { sealed: self.end, follows: 0 },
+                (false, true) => Stated { sealed: 0, follows: batch.header.start },
+                (false, false) => Stated::default(),
             };
             Ack { position: Position { end: self.end, ..chunk.ack.position }, awaits, borrows, ..chunk.ack }
         };
         let acks = self.chunks.drain(..).map(ack).collect();
-        self.unsealed.push_back(Unsealed { end: self.end, states: self.sealed, acks });
-        self.finished.push(batch);
+        self.unsealed.push_back(Unsealed { end: self.end, made: cx.now(), states, acks });
+        self.finished.push((batch, states.follows));
         self.chunk_of.clear();
         self.changes.clear();
         self.changes.shrink_to(FULL);
@@ -469,18 +483,31 @@ impl Author {
         }
     }
 
-    /// When the open batch closes; `None` if it waits for a seal. Without a pace, that wait is what fills it.
-    fn closes_at(&self, cx: &Context) -> Option<Now> {
-        match self.unsealed.len() {
-            _ if self.chunks.is_empty() && !self.is_owed => None,
-            0 if self.is_awaited => Some(cx.now()),
-            0 => Some(self.not_before),
-            unsealed => (unsealed < IN_FLIGHT && cx.pace().batch.as_millis() > 0).then_some(self.not_before),
-        }
+    fn in_flight(&self, cx: &Context) -> Option<InFlight> {
+        let made = (self.unsealed.front()?.made, self.unsealed.back()?.made);
+        let is_synced = cx.disk().holds(self.lane, &(self.sealed..self.end));
+        Some(InFlight { count: self.unsealed.len(), made, is_synced })
     }
 
-    /// The batches to seal next.
-    pub fn take_batches(&mut self, cx: &mut Context) -> Vec<Batch> {
+    /// What a batch that closes now says. One that is full before its turn may be synced along with the last, or a lane
+    /// could take only one for each sync.
+    fn statement(&self, cx: &Context) -> Stated {
+        let is_in_turn = |in_flight: InFlight| in_flight.next().is_some_and(|at| at <= cx.now());
+        let follows = match self.unsealed.back() {
+            Some(last) if !self.in_flight(cx).is_some_and(is_in_turn) => last.states.follows.max(self.sealed),
+            _ => self.end,
+        };
+        Stated { sealed: self.sealed, follows }
+    }
+
+    /// When the open batch closes; `None` if it is not needed, or waits for a sync or a seal.
+    fn closes_at(&self, cx: &Context) -> Option<Now> {
+        let is_needed = !self.chunks.is_empty() || self.is_owed;
+        is_needed.then(|| self.closing.due(cx.pace().batch, self.in_flight(cx)))?.map(|at| at.max(cx.now()))
+    }
+
+    /// The batches to seal next, and what each follows.
+    pub fn take_batches(&mut self, cx: &mut Context) -> Vec<(Batch, Offset)> {
         match self.closes_at(cx) {
             Some(at) if at <= cx.now() => self.finish(cx),
             Some(at) => cx.wake_at(at),
@@ -503,14 +530,16 @@ impl Author {
             self.is_owed |= batch.acks.iter().any(|ack| ack.borrows);
             for ack in batch.acks.into_iter().filter(&mut may_go) {
                 self.cleared.extend(ack.borrows.then_some((ack.position.log, ack.position.end)));
-                self.is_owed |= ack.awaits > promised;
-                self.is_awaited |= ack.awaits > promised && ack.is_eager;
+                if !promised.covers(ack.awaits) {
+                    self.is_owed = true;
+                    self.closing.urge(ack.urgency);
+                }
                 self.waiting.push(ack);
             }
         }
         let mut blocked = FxHashSet::default();
         let is_due = |ack: &mut Ack| {
-            blocked.extend((ack.awaits > self.stated).then_some(ack.conn));
+            blocked.extend((!self.stated.covers(ack.awaits)).then_some(ack.conn));
             !blocked.contains(&ack.conn)
         };
         self.waiting.extract_if(.., is_due).collect()

@@ -9,12 +9,13 @@ use bytes::Bytes;
 use plait_model::batch::{Batch, Outline};
 use plait_model::disk::{Job, JobId};
 use plait_model::{Block, Cut, LaneId, NodeId, Offset, Ranges, ShardId, entry};
-use plait_protocol::wire::peer::{Channel, Feed, Message, RequestId, Run, range_of};
+use plait_protocol::wire::peer::{Channel, Feed, Message, RequestId, range_of};
 use plait_protocol::wire::round::OPEN;
 use plait_protocol::{Now, ms};
 use rustc_hash::FxHashMap;
 
 use super::keeper::Keepers;
+use super::queued::{Queued, SecondCopy};
 use super::tracker::needs_of;
 use crate::ship::room;
 use crate::state::context::Context;
@@ -47,6 +48,7 @@ struct Copying {
 
 #[derive(Default)]
 pub struct Holder {
+    queued: Queued,
     copies: Vec<Copying>,
     grown: BTreeMap<LaneId, Now>,
     fetches: FxHashMap<JobId, (NodeId, RequestId)>,
@@ -83,34 +85,39 @@ impl Holder {
         self.grown.keys().copied()
     }
 
-    pub fn copy(
-        &mut self,
-        cx: &mut Context,
-        (keeper, bar_checksum, restarts): (NodeId, u32, u32),
-        run: &Run,
-        hurried: bool,
-    ) {
+    pub fn copy(&mut self, cx: &mut Context, copy: SecondCopy, hurried: bool) {
         if hurried {
             cx.hurry_for_partner();
         }
-        let batches = run.verify();
-        if cx.disk().backlog() < MOST_BACKLOG
-            && !(cx.is_stranger() && keeper == run.lane.author())
-            && let Some(batches) = room::fitted(cx, &batches)
+        let is_barred = cx.is_stranger() && copy.keeper == copy.lane.author();
+        if !is_barred && !copy.batches.is_empty() && cx.disk().backlog() + self.queued.bytes() < MOST_BACKLOG
         {
-            self.note_growth(cx.now(), run.lane);
-            let has_claims = |batch: &Batch| {
-                batch.outline().decode().is_ok_and(|index| index.claims.is_some_and(|it| !it.is_empty()))
-            };
-            let is_news = keeper == run.lane.author() && bar_checksum != cx.floor().bar_checksum;
-            let bar = (is_news && batches.iter().any(has_claims)).then(|| cx.floor().pledge.bar.clone());
-            self.copies.push(Copying { keeper, lane: run.lane, range: range_of(&batches), bar, restarts });
-            cx.store(&batches);
+            self.queued.push(cx.now(), copy);
             self.confirm_copies(cx);
         }
     }
 
+    fn store(&mut self, cx: &mut Context, copy: SecondCopy) {
+        let SecondCopy { keeper, lane, bar_checksum, restarts, .. } = copy;
+        let Some(batches) = room::fitted(cx, &copy.batches) else { return };
+        self.note_growth(cx.now(), lane);
+        let has_claims = |batch: &Batch| {
+            batch.outline().decode().is_ok_and(|index| index.claims.is_some_and(|it| !it.is_empty()))
+        };
+        let is_news = keeper == lane.author() && bar_checksum != cx.floor().bar_checksum;
+        let bar = (is_news && batches.iter().any(has_claims)).then(|| cx.floor().pledge.bar.clone());
+        self.copies.push(Copying { keeper, lane, range: range_of(&batches), bar, restarts });
+        cx.store(&batches);
+    }
+
+    /// The node has restarted, and may discard the batches that no other disk has.
+    pub fn drop_copies_from(&mut self, keeper: NodeId) {
+        self.queued.forget(keeper);
+    }
+
+    /// Also writes those that were waiting for them.
     pub fn confirm_copies(&mut self, cx: &mut Context) {
+        self.queued.take_due(cx).into_iter().for_each(|copy| self.store(cx, copy));
         self.copies.retain(|Copying { keeper, lane, range, bar, restarts }| {
             let synced = cx.disk().holds(*lane, range);
             if synced {

@@ -80,10 +80,9 @@ impl Keeper {
         self.intake.end().unwrap_or(self.sealer.end())
     }
 
-    pub fn push(&mut self, cx: &mut Context, batches: Vec<Batch>) {
-        if !batches.is_empty() {
-            self.sealer.push(cx, batches);
-        }
+    /// Seals batches that this node has made, each with what it [follows](plait_model::batch::BatchIndex::follows).
+    pub fn push(&mut self, cx: &mut Context, batches: Vec<(Batch, Offset)>) {
+        batches.into_iter().for_each(|(batch, follows)| self.sealer.push(cx, vec![batch], follows));
     }
 
     pub fn copied(&mut self, cx: &mut Context, by: NodeId, range: &Range<Offset>) {
@@ -101,7 +100,7 @@ impl Keeper {
     fn take_in(&mut self, cx: &mut Context, batches: &[Batch]) {
         let stretch = |batch: &Batch| (batch.header.start - batches[0].header.start) / (2 * RUN_BYTES as u64);
         for batches in batches.chunk_by(|a, b| stretch(a) == stretch(b)) {
-            self.push(cx, batches.to_vec());
+            self.sealer.push(cx, batches.to_vec(), 0);
         }
     }
 

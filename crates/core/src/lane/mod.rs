@@ -2,10 +2,12 @@
 
 pub mod author;
 mod borrowed;
+mod closing;
 pub mod doubt;
 pub mod holder;
 pub mod keeper;
 mod newcomers;
+pub mod queued;
 pub mod roundup;
 mod sealer;
 mod stretches;

@@ -22,12 +22,14 @@ const MOST_ALLOWANCE: Duration = ms(1500);
 /// How long a lane stays with a stand-in before it tries the best partner again.
 const RETURN_AFTER: Duration = ms(10_000);
 const PROMPTLY: Duration = ms(1000);
-/// A copy of this size delays nothing on the prompt channel, whatever its lane.
+/// A copy of this size delays none of the shared lane's, whatever its own lane.
 const SMALL: u64 = 64 << 10;
 
 struct Span {
     batches: Vec<Batch>,
     range: Range<Offset>,
+    /// See [`plait_model::batch::BatchIndex::follows`]. Zero unless this node has just made the batch.
+    follows: Offset,
     begun: Now,
     synced_here: Option<Now>,
     copied: bool,
@@ -75,11 +77,12 @@ impl Sealer {
     }
 
     /// `batches` start at [`Self::end`].
-    pub fn push(&mut self, cx: &mut Context, batches: Vec<Batch>) {
+    pub fn push(&mut self, cx: &mut Context, batches: Vec<Batch>, follows: Offset) {
         self.copy_again_after_restarts(cx);
         let span = Span {
             range: range_of(&batches),
             batches,
+            follows,
             begun: cx.now(),
             synced_here: None,
             copied: self.is_alone(cx),
@@ -89,7 +92,7 @@ impl Sealer {
         let moved = std::mem::replace(&mut self.taker, taker) != taker;
         let returns = self.spans.is_empty() && cx.now() > self.chosen_at + RETURN_AFTER;
         if self.partner.is_none() || moved || returns {
-            self.choose_partner(cx);
+            self.change_partner(cx);
         }
         self.copy(cx, &span);
         room::store(cx, &span.batches);
@@ -117,12 +120,14 @@ impl Sealer {
                 (self.lane.author() == cx.me(), span.range.end - span.range.start <= SMALL);
             let hurried = is_own && is_small && cx.hurry().is_own(cx.now());
             let channel =
-                if hurried || (is_own && !self.lane.is_bulk()) { Channel::Prompt } else { Channel::Bulk };
+                if is_own { Channel::Own { bulk: self.lane.is_bulk() && !is_small } } else { Channel::Bulk };
+            let first_uncopied = self.spans.iter().find(|it| !it.copied).unwrap_or(span).range.start;
             cx.send_on(
                 partner,
                 channel,
                 Message::Copy {
                     run: Run::of(&span.batches),
+                    after: first_uncopied.min(span.follows)..span.follows,
                     hurried,
                     bar_checksum: cx.floor().bar_checksum,
                     restarts: cx.directory().restarts,
@@ -131,13 +136,16 @@ impl Sealer {
         }
     }
 
-    fn choose_partner(&mut self, cx: &Context) {
+    /// The new one gets all from the first batch that has no copy, since it takes none behind a gap.
+    fn change_partner(&mut self, cx: &mut Context) {
         let partners = cx.partners(self.lane);
         let untried = partners.iter().find(|partner| !self.stalled.contains(partner));
         if untried.is_none() {
             self.stalled.clear();
         }
         (self.partner, self.chosen_at) = (untried.or(partners.first()).copied(), cx.now());
+        self.spans.iter_mut().skip_while(|span| span.copied).for_each(|span| span.copied = false);
+        self.spans.iter().for_each(|span| self.copy(cx, span));
     }
 
     pub fn copied(&mut self, cx: &mut Context, by: NodeId, range: &Range<Offset>) {
@@ -215,9 +223,8 @@ impl Sealer {
         if cx.now() > synced.max(self.chosen_at) + patience {
             self.stalled.extend(self.partner);
             self.stalls = (self.stalls + 1).min(7);
-            self.choose_partner(cx);
+            self.change_partner(cx);
             tracing::debug!(lane = %self.lane, partner = ?self.partner, "changed partner");
-            self.spans.iter().for_each(|span| self.copy(cx, span));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What the batches beyond a gap say of how far their lane was sealed.
 //!
-//! A crash can tear a batch and leave later ones, but those were made while it was unsealed. If one of them was made
-//! after it was sealed, it was acknowledged, and the gap is lost data.
+//! A crash can tear a batch and leave later ones, but only those that were written along with it. If one of them
+//! [follows](plait_model::batch::BatchIndex::follows) it, or was made after it was sealed, the gap is lost data.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -83,7 +83,7 @@ impl Seals {
         stray.job = None;
         if let Some(last) = outlines.last() {
             stray.read.end = last.header.end();
-            stray.sealed = last.decode().ok().and_then(|index| index.sealed);
+            stray.sealed = last.decode().ok().and_then(|index| index.follows.or(index.sealed));
         }
     }
 }

@@ -34,6 +34,7 @@ fn batch() -> impl Strategy<Value = Batch> {
         };
         let index = BatchIndex {
             sealed: Some(7),
+            follows: (time % 7 < 3).then_some(9),
             topology: 1,
             chunks: vec![chunk],
             hints: vec![Hint { container: "c", dir: b"dir" }],
@@ -99,7 +100,7 @@ proptest! {
         let index = outline.decode().unwrap();
         let claims = index.claims.iter().flat_map(codec::encode);
         let mut rest = codec::encode(&(&index.unproven, index.sealed.unwrap()));
-        let optional = [codec::encode(&index.cleared), codec::encode(&index.staged)];
+        let optional = [codec::encode(&index.cleared), codec::encode(&index.staged), codec::encode(&index.follows.unwrap_or(0))];
         rest.extend(optional[..optional.iter().rposition(|it| it[..] != [0]).map_or(0, |last| last + 1)].concat());
         prop_assert_eq!(codec::encode(&index).into_iter().chain(claims).chain(rest).collect::<Vec<_>>(), outline.index);
     }

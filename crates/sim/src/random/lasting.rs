@@ -65,8 +65,10 @@ fn strike(
     sites: &mut Vec<SiteId>,
 ) -> Option<&'static str> {
     let (name, fault) = sim.pick(&OF_A_NODE);
-    let (peer, channel) =
-        (sim.any_node_of(sim.pick(sites)), sim.pick(&[Channel::Control, Channel::Prompt, Channel::Bulk]));
+    let (peer, channel) = (
+        sim.any_node_of(sim.pick(sites)),
+        sim.pick(&[Channel::Control, Channel::Own { bulk: false }, Channel::Prompt, Channel::Bulk]),
+    );
     let mut world = sim.world();
     let dispensable = world.can_do_without(victim);
     match choice {

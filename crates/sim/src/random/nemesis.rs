@@ -212,8 +212,10 @@ async fn strike(stage: &Stage, fault: Fault, node: NodeId) {
         CrawlingStream => {
             let nodes = sim.world().nodes();
             let to = sim.pick(if sim.one_in(2) { &site } else { &nodes });
-            let (channel, delay) =
-                (sim.pick(&[Channel::Control, Channel::Prompt, Channel::Bulk]), sim.a_while(ms(2000)));
+            let (channel, delay) = (
+                sim.pick(&[Channel::Control, Channel::Own { bulk: false }, Channel::Prompt, Channel::Bulk]),
+                sim.a_while(ms(2000)),
+            );
             sim.world().crawl(node, to, channel, delay);
             sim.sleep(lasting).await;
             sim.world().crawl(node, to, channel, ms(0));

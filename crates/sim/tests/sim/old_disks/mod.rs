@@ -4,6 +4,7 @@ mod added;
 mod flushes;
 mod late_files;
 pub mod one_disk;
+mod one_seal;
 mod restored;
 pub mod tails;
 mod vouched;
