@@ -116,7 +116,7 @@ async fn serve(
     descriptors: Descriptors,
 ) -> io::Result<()> {
     match peer {
-        Peer::Node(node) => serve_node(&shared, node, stream).await,
+        Peer::Node(node) => serve_node(&shared, node, stream, seat).await,
         Peer::Client { principal, admin } => {
             let (credential, address) = (stream.credential().clone(), from.to_string());
             let (replier, replies) = mpsc::unbounded_channel();
@@ -129,7 +129,12 @@ async fn serve(
     }
 }
 
-pub async fn serve_node(shared: &Arc<Shared>, node: NodeId, mut stream: Stream) -> io::Result<()> {
+pub async fn serve_node(
+    shared: &Arc<Shared>,
+    node: NodeId,
+    mut stream: Stream,
+    seat: Option<Seat>,
+) -> io::Result<()> {
     let (input, back) = tokio::io::split(&mut stream);
     let mut input = Reader::new(input);
     let version = match version::read(&mut input, &[wire::VERSION, lasting::VERSION]).await? {
@@ -149,12 +154,14 @@ pub async fn serve_node(shared: &Arc<Shared>, node: NodeId, mut stream: Stream) 
         drop(topologies.wait_for(|topology| topology.is_removed(node)).await);
         Ok(())
     };
-    match input.next().await? {
-        Some(Opening::Direct) => take_messages(shared, node, version, input).await,
+    let opening = input.next().await?;
+    let seat = seat.filter(|_| matches!(opening, Some(Opening::Direct)));
+    match opening {
+        Some(Opening::Direct) => take_messages(shared, node, version, input, seat).await,
         Some(Opening::Routed(route)) if route.to == shared.router.me => tokio::select! {
             biased;
             ended = removal, if route.from != node => ended,
-            ended = take_messages(shared, route.from, version, input) => ended,
+            ended = take_messages(shared, route.from, version, input, None) => ended,
             error = gateway::beat(back) => Err(error),
         },
         Some(Opening::Routed(route)) => tokio::select! {
@@ -181,6 +188,7 @@ async fn take_messages(
     node: NodeId,
     version: u32,
     mut input: Reader<impl AsyncRead + Unpin>,
+    mut seat: Option<Seat>,
 ) -> io::Result<()> {
     if version == lasting::VERSION {
         while let Some(message) = input.next().await? {
@@ -198,6 +206,8 @@ async fn take_messages(
             caller.asked(&shared.threads.naps, Instant::now());
             caller.answered(Instant::now());
         }
+        // Other sites' lanes come only by the bulk channel.
+        seat.take_if(|_| matches!(frame.outline(), Message::Copy { run, .. } if run.lane.author() != node));
         frames.push(frame);
         while let Some(frame) = input.buffered()? {
             frames.push(frame);

@@ -55,8 +55,10 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
         tracing::warn!(%error, "cannot turn off huge pages, so acknowledgements may stall while memory grows");
     }
     let cores = cores();
-    let (threads, main, spare) =
-        Threads::start(config.id.site, config.threads.unwrap_or((cores / 6).clamp(1, 8)))?;
+    let (threads, main, spare) = Threads::start(
+        config.id.site,
+        config.threads.unwrap_or(if cores < 4 { 1 } else { (cores / 6).clamp(3, 8) }),
+    )?;
     // Dials resolve names on the other runtimes' threads, and in a partition that can block them all.
     let mut lookups = tokio::runtime::Builder::new_current_thread();
     let lookups =

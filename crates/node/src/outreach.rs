@@ -40,7 +40,7 @@ async fn keep_one_open(shared: Arc<Shared>, far: NodeId) {
         match offer(&shared.router, far).await {
             Ok(stream) => {
                 let shared = shared.clone();
-                tokio::spawn(async move { inbound::serve_node(&shared, far, stream).await });
+                tokio::spawn(async move { inbound::serve_node(&shared, far, stream, None).await });
             }
             Err(error) => {
                 tracing::debug!(%far, %error, "lost a spare connection");

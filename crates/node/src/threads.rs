@@ -3,7 +3,8 @@
 //! Waking a thread costs as much as a small write's whole work, so the main thread does everything until
 //! it is busy. Connections then move to as few spare threads as will do, and come back when the load falls. What an
 //! acknowledgement passes through never moves: the timer, the site's prompt links and the first few
-//! clients, unless they only read.
+//! clients, unless they only read. Links with bulk data stay off the main thread at any load, since each of their
+//! messages would hold it for long.
 
 use std::future::poll_fn;
 use std::io;
@@ -71,22 +72,26 @@ impl Width {
     }
 }
 
-/// Keeps a client's connection on the main thread, for as long as that holds it.
-pub type Seat = Arc<OwnedSemaphorePermit>;
+/// Keeps a connection on the main thread, for as long as that holds it.
+pub type Seat = Arc<Permit>;
+/// Only clients' seats are counted.
+type Permit = Option<OwnedSemaphorePermit>;
 
 /// Each kind of task is dealt out to the threads on its own, since they differ in weight.
 #[derive(Clone, Copy)]
 pub enum Kind {
     Client,
     Helper,
+    /// A link between sites, or one that carries bulk data within the site.
+    Bulk,
     Other,
 }
 
 struct Runtimes {
     main: Handle,
     spare: Vec<Handle>,
-    turns: [AtomicUsize; 3],
-    width: AtomicUsize,
+    turns: [AtomicUsize; 4],
+    width: Arc<AtomicUsize>,
 }
 
 impl Runtimes {
@@ -95,12 +100,12 @@ impl Runtimes {
         self: Arc<Self>,
         kind: Kind,
         mut task: Pin<Box<dyn Future<Output = ()> + Send>>,
-        seat: Weak<OwnedSemaphorePermit>,
+        seat: Weak<Permit>,
     ) {
-        let width = self.width_for(&seat);
+        let width = self.width_for(kind, &seat);
         let turn = self.turns[kind as usize].fetch_add(1, Relaxed).checked_rem(width);
         turn.map_or(&self.main, |turn| &self.spare[turn]).clone().spawn(async move {
-            let moves = poll_fn(|cx| match self.width_for(&seat) == width {
+            let moves = poll_fn(|cx| match self.width_for(kind, &seat) == width {
                 true => task.as_mut().poll(cx).map(|()| false),
                 false => Poll::Ready(true),
             });
@@ -110,8 +115,9 @@ impl Runtimes {
         });
     }
 
-    fn width_for(&self, seat: &Weak<OwnedSemaphorePermit>) -> usize {
-        if seat.strong_count() > 0 { 0 } else { self.width.load(Relaxed) }
+    fn width_for(&self, kind: Kind, seat: &Weak<Permit>) -> usize {
+        let least = usize::from(matches!(kind, Kind::Bulk)).min(self.spare.len());
+        if seat.strong_count() > 0 { 0 } else { self.width.load(Relaxed).max(least) }
     }
 
     async fn follow_load(self: Arc<Self>, naps: Arc<Naps>, vigil: Arc<Vigil>) {
@@ -124,13 +130,18 @@ impl Runtimes {
                 .map(|each| each.metrics().worker_total_busy_duration(0))
                 .sum()
         };
+        let bulk = || self.spare[0].metrics().worker_total_busy_duration(0);
         loop {
             let (began, before, idled, polled) = (Instant::now(), busy(), idle(), vigil.total());
+            let bulk_before = bulk();
             tokio::time::sleep(PERIOD).await;
             if vigil.total() > polled {
                 width.note_polling(vigil.machine());
             }
             let worked = (busy() - before).saturating_sub(idle() - idled);
+            // Until connections spread, the main thread and that of the bulk links each have to keep up alone.
+            let apart = if width.spare == 0 { worked.min(bulk() - bulk_before) } else { Duration::ZERO };
+            let worked = apart.max(worked - apart);
             width.adjust(worked.div_duration_f64(began.elapsed()), self.spare.len());
             self.width.store(width.spare, Relaxed);
         }
@@ -149,20 +160,25 @@ impl Threads {
     /// The caller runs the main runtime. The spare ones, which come last, run by themselves.
     pub fn start(site: SiteId, count: usize) -> io::Result<(Self, Runtime, Vec<Runtime>)> {
         let naps = Arc::new(Naps::new(Instant::now()));
-        let build = |builder: &mut Builder| {
-            let (naps, woke) = (naps.clone(), Mutex::new(Instant::now()));
-            builder.on_thread_park(move || naps.take(&mut woke.lock()));
+        let width = Arc::new(AtomicUsize::new(0));
+        let build = |builder: &mut Builder, is_main: bool| {
+            let (naps, woke, width) = (naps.clone(), Mutex::new(Instant::now()), width.clone());
+            builder.on_thread_park(move || {
+                if is_main || width.load(Relaxed) > 0 {
+                    naps.take(&mut woke.lock());
+                }
+            });
             builder.enable_all().max_blocking_threads(RESOLVERS).build()
         };
-        let main = build(&mut Builder::new_current_thread())?;
+        let main = build(&mut Builder::new_current_thread(), true)?;
         let spare = (1..count)
-            .map(|_| build(Builder::new_multi_thread().worker_threads(1).thread_name("plait-spare")));
+            .map(|_| build(Builder::new_multi_thread().worker_threads(1).thread_name("plait-spare"), false));
         let spare = spare.collect::<io::Result<Vec<_>>>()?;
         let runtimes = Arc::new(Runtimes {
             main: main.handle().clone(),
             spare: spare.iter().map(|runtime| runtime.handle().clone()).collect(),
             turns: Default::default(),
-            width: AtomicUsize::new(0),
+            width,
         });
         let vigil = Arc::<Vigil>::default();
         if !spare.is_empty() {
@@ -189,22 +205,27 @@ impl Threads {
     }
 
     pub fn spawn_link(&self, to: NodeId, channel: Channel, task: impl Future<Output = ()> + Send + 'static) {
-        match to.site == self.site && channel != Channel::Bulk {
-            true => drop(self.runtimes.main.spawn(task)),
-            false => self.spawn(task),
+        match channel {
+            _ if to.site != self.site || channel == Channel::Bulk => self.spawn_as(Kind::Bulk, task),
+            Channel::Own { bulk: true } => self.spawn(task),
+            _ => drop(self.runtimes.main.spawn(task)),
         }
     }
 
-    /// Starts the task of an accepted connection. A client's gets a seat, if one is free.
+    /// Starts the task of an accepted connection. A client's gets a seat if one is free, and a link within the site always.
     pub fn spawn_for<F>(&self, peer: &Peer, task: impl FnOnce(Option<Seat>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
         match peer {
-            Peer::Node(node) if node.site == self.site => drop(self.runtimes.main.spawn(task(None))),
-            Peer::Node(_) => self.spawn(task(None)),
+            Peer::Node(node) if node.site == self.site => {
+                let seat = Arc::new(None);
+                let held = Arc::downgrade(&seat);
+                self.runtimes.clone().place(Kind::Bulk, Box::pin(task(Some(seat))), held);
+            }
+            Peer::Node(_) => self.spawn_as(Kind::Bulk, task(None)),
             Peer::Client { .. } => {
-                let seat = self.seats.clone().try_acquire_owned().ok().map(Arc::new);
+                let seat = self.seats.clone().try_acquire_owned().ok().map(|it| Arc::new(Some(it)));
                 let held = seat.as_ref().map_or_else(Weak::new, Arc::downgrade);
                 self.runtimes.clone().place(Kind::Client, Box::pin(task(seat)), held);
             }
