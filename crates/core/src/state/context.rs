@@ -19,6 +19,7 @@ use plait_protocol::wire::wan::Class;
 use plait_protocol::{Error, Now};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
+use super::beat;
 use super::caller::{self, Caller, OwnReads, Purpose};
 use super::cuts::Cuts;
 use super::directory::Directory;
@@ -174,7 +175,8 @@ impl Context {
     pub fn adjust_pace(&mut self) {
         let pace =
             Pace::new(self.members().count(), self.load.written.per_second(self.io.now), self.load.cpu.node);
-        self.load.pace = self.load.hurry.make_way(self.io.now, pace);
+        let batch = pace.batch.min(beat::longest_gap(self.load.cpu.machine));
+        self.load.pace = self.load.hurry.make_way(self.io.now, Pace { batch, ..pace });
     }
 
     /// Sends the topology to a node that has shown an older one.
