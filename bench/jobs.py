@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Times real programs in a standing mount: Plait's with and without read leases, SeaweedFS's, and a local directory.
+"""Times real programs in a standing mount: Plait's with and without read leases, and SeaweedFS's.
 
-It needs git, snakemake, samtools, bcftools, minimap2 and pandas, and `weed` for SeaweedFS. Everything listens on loopback
-only. Each job's result must be the same on every system. journal/read-leases.md has figures.
+It needs git, snakemake, samtools, bcftools, minimap2 and pandas, and `weed` for SeaweedFS.
+Everything listens on loopback only. Each job's result must be the same on every system.
+journal/read-leases.md has figures.
 """
 
 import argparse

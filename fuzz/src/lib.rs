@@ -19,7 +19,7 @@ pub fn read_everything(replica: &Replica) -> Result<Vec<Answer>, plait_index::Er
     let queries = [
         Query::List { dir: root(), recursive: true, after: None, limit: 4096, detail: Detail::Layout },
         Query::List { dir: root(), recursive: false, after: None, limit: 4096, detail: Detail::Stat },
-        Query::Changes { dir: root(), share: None, after: None, limit: 4096 },
+        Query::Changes { dir: root(), gaps: None, share: None, after: None, limit: 4096 },
         Query::File { path: path(), detail: Detail::Range { offset: 1, len: 4096 } },
         Query::Growth { path: path(), from: None, bar: None },
     ];

@@ -73,7 +73,7 @@ impl Session {
             Ok(match ruling(ask().await?)? {
                 Ruling::Yes { .. } => Some(None),
                 Ruling::Busy(busy) => Some(Some(busy)),
-                Ruling::Again | Ruling::Lost => None,
+                Ruling::Again | Ruling::Lost | Ruling::Recalled(_) => None,
             })
         })
         .await

@@ -27,12 +27,12 @@ struct Stretch {
 }
 
 impl Reached {
-    fn pinned(&self) -> Seen {
+    pub(crate) fn pinned(&self) -> Seen {
         (self.bookmark.cut().clone().into(), self.early.clone())
     }
 }
 
-async fn page_of(calling: Calling) -> Result<(Page<Event>, Seen)> {
+pub(crate) async fn page_of(calling: Calling) -> Result<(Page<Event>, Seen)> {
     let (Value::Changes(pages), seen) = finish(calling).await? else { return Err(unexpected()) };
     Ok((pages.merge().map_err(|_| unexpected())?, seen))
 }
@@ -108,7 +108,7 @@ impl Watch {
         let mut after = None;
         loop {
             let (dir, share) = (self.dir.clone(), self.share);
-            let read = |since, wait| Read::Changes { dir, share, since, after, wait };
+            let read = |since, wait| Read::Changes { dir, gaps: None, share, since, after, wait };
             let (page, _) =
                 page_of(self.session.step(since, Some((view.clone(), None)), Now::ZERO, read)).await?;
             page.items.into_iter().for_each(|event| take(&mut self.shown, event));
@@ -121,7 +121,14 @@ impl Watch {
 
     /// The state of one path at `target`.
     async fn look_up(&self, path: Path, target: &Reached) -> Result<Event> {
-        let read = |since, wait| Read::Changes { dir: path.clone(), share: None, since, after: None, wait };
+        let read = |since, wait| Read::Changes {
+            dir: path.clone(),
+            gaps: None,
+            share: None,
+            since,
+            after: None,
+            wait,
+        };
         let (page, _) = page_of(self.session.step(None, Some(target.pinned()), Now::ZERO, read)).await?;
         Ok(page.items.into_iter().find(|it| it.path == path).unwrap_or(Event { path, stat: None }))
     }
@@ -169,7 +176,7 @@ impl Watch {
         }
         let (dir, share, after) = (self.dir.clone(), self.share, self.next.after.clone());
         let pinned = self.target.as_ref().map(Reached::pinned);
-        let read = |since, wait| Read::Changes { dir, share, since, after, wait };
+        let read = |since, wait| Read::Changes { dir, gaps: None, share, since, after, wait };
         self.session.step(
             self.next.since.as_ref(),
             pinned,

@@ -12,6 +12,7 @@ pub mod cut;
 pub mod deep;
 pub mod disk;
 pub mod entry;
+pub mod gaps;
 pub mod held;
 pub mod history;
 pub mod ids;

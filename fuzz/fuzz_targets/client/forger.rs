@@ -237,6 +237,7 @@ impl<'a> Forger<'a> {
             },
             5 => Read::Changes {
                 dir: self.path()?,
+                gaps: None,
                 share: self
                     .maybe(|it| Ok(Share { number: it.pick(3)?.into(), of: it.number()? as u32, salt: 0 }))?,
                 since: self.maybe(Self::cut)?,

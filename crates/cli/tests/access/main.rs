@@ -84,7 +84,7 @@ async fn no_request_reaches_a_container_without_a_right_to_it() {
         Read::EntryTimes(vec![dir.clone()]),
         Read::List { dir: dir.clone(), recursive: true, after: None, limit: 9, detail: Detail::Layout },
         Read::Snapshots { name: None, after: None },
-        Read::Changes { dir, share: None, since: None, after: None, wait },
+        Read::Changes { dir, gaps: None, share: None, since: None, after: None, wait },
         Read::Growth { path: path("f"), since: None, from: None, wait },
     ];
     for read in reads {

@@ -5,6 +5,7 @@ use plait_model::access::Right;
 use plait_model::query::Detail;
 use plait_protocol::wire::client::{Call, Op, Read};
 use plait_protocol::wire::locks::{LockCall, Span, Telling};
+use plait_protocol::wire::read_leases::LeaseCall;
 
 /// Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +31,10 @@ pub fn of_call(call: &Call) -> Need {
     match call {
         Call::Read { read, .. } | Call::ReadEarly { read, .. } => of_read(read),
         Call::Lock(LockCall::Tell(_, telling)) => of_telling(telling),
+        Call::Lock(LockCall::ReadLease(LeaseCall::Recall(..))) => Need::Write,
+        Call::Lock(LockCall::ReadLease(
+            LeaseCall::Take(_) | LeaseCall::GiveBack(_) | LeaseCall::Listen | LeaseCall::Confirm(_),
+        )) => Need::Read,
         Call::Usage
         | Call::Lock(LockCall::Check(_) | LockCall::Test(..) | LockCall::Look(..) | LockCall::Pause(_)) => {
             Need::Read

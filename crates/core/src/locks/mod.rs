@@ -9,6 +9,7 @@ mod panels;
 mod passages;
 mod poll;
 mod polls;
+mod read_leases;
 mod recent;
 mod recovery;
 mod table;
@@ -33,6 +34,7 @@ pub use self::fence::Turn;
 use self::panels::Panels;
 use self::passages::{Ends, Passages};
 use self::polls::{Asker, Decision, Polls};
+use self::read_leases::ReadLeases;
 use self::recent::Recent;
 use self::voter::LockVoter;
 use crate::lane::roundup::{GIVE_UP_AFTER, Roundup};
@@ -72,6 +74,7 @@ pub struct Locks {
     fences: BTreeMap<ConnId, (Holder, Fence)>,
     passages: Passages,
     recent: Recent,
+    read_leases: ReadLeases,
 }
 
 fn lock_of((session, container): &Holder, key: LockKey) -> (LockId, SessionId) {
@@ -90,7 +93,16 @@ fn rule(cx: &mut Context, caller: Caller, ruling: Ruling) {
 impl Locks {
     pub fn new(cx: &Context) -> Self {
         let (panels, polls, calls, fences, passages, recent) = Default::default();
-        Self { panels, voter: LockVoter::new(cx), polls, calls, fences, passages, recent }
+        Self {
+            panels,
+            voter: LockVoter::new(cx),
+            read_leases: ReadLeases::new(cx),
+            polls,
+            calls,
+            fences,
+            passages,
+            recent,
+        }
     }
 
     fn panels(&mut self, cx: &mut Context) -> Arc<Panels> {
@@ -103,6 +115,7 @@ impl Locks {
         {
             self.voter.leave(cx, old);
             self.polls.restart_all(cx, &panels);
+            self.read_leases.change_panels(cx);
         }
         panels
     }
@@ -120,6 +133,7 @@ impl Locks {
     pub fn is_congested(&self, conn: ConnId) -> bool {
         self.fences.get(&conn).is_some_and(|(_, fence)| fence.is_congested())
             || self.calls.range(caller::all_on(conn)).nth(4 * MOST_LOCKS).is_some()
+            || self.read_leases.open_calls(caller::all_on(conn)).nth(4 * MOST_LOCKS).is_some()
     }
 
     pub fn call(
@@ -133,6 +147,10 @@ impl Locks {
     ) {
         let mut wanting = None;
         let (key, question) = match call {
+            LockCall::ReadLease(call) => {
+                let panels = self.panels(cx);
+                return self.read_leases.call(cx, &panels, holder, caller, basis, call);
+            }
             LockCall::Pause(attempts) => {
                 let longest =
                     Duration::from_micros((250 << attempts.min(6)) + 500 * u64::from(attempts.min(2000)));
@@ -188,6 +206,7 @@ impl Locks {
     }
 
     pub fn cancel(&mut self, callers: RangeInclusive<Caller>) {
+        self.read_leases.cancel(callers.clone());
         if self.calls.extract_if(callers.clone(), |_, _| true).count() > 0 {
             self.polls.cancel(|asker| matches!(asker, Asker::Call(caller) if callers.contains(&caller)));
         }
@@ -242,6 +261,11 @@ impl Locks {
                 self.voter.help(cx, &panels, from, id)
             }
             LockMessage::Recover { .. } => {}
+            LockMessage::ReadLeases(messages) => {
+                for message in messages {
+                    self.read_leases.receive(cx, &panels, self.voter.whole_floor(), from, message);
+                }
+            }
             LockMessage::Recovered { id, memory, holds } => {
                 self.voter.helped(&panels, (from, id, memory), holds);
                 cx.wake_now()
@@ -305,6 +329,7 @@ impl Locks {
             !fence.is_empty()
         });
         self.polls.send(cx);
+        self.read_leases.send(cx);
         turns
     }
 
@@ -355,6 +380,7 @@ impl Locks {
             let panels = self.panels(cx);
             self.voter.tick(cx, &panels, voter);
             self.polls.tick(cx, &panels);
+            self.read_leases.tick(cx, &panels, self.voter.whole_floor(), self.voter.has_recovered());
         }
     }
 }

@@ -94,6 +94,11 @@ impl LockVoter {
         matches!(self.phase, Phase::Voting(from) if from <= self.table.last_roundup)
     }
 
+    /// Its floor, once that has all that was closed before it began to vote.
+    pub fn whole_floor(&self) -> Option<&(CutName, Arc<Cut>)> {
+        self.floor.as_ref().filter(|_| self.is_voting() && !self.table.misses_closes)
+    }
+
     pub fn has_recovered(&self) -> bool {
         matches!(self.phase, Phase::Voting(_))
     }

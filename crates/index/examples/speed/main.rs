@@ -120,7 +120,7 @@ fn files(load: &mut Load, count: u64) -> Result<()> {
 
     let watch = |number: u32| {
         let share = Some(Share { number: number % 100, of: 100, salt: u64::from(number / 100) });
-        load::ask(Query::Changes { dir: Path::default(), share, after: None, limit: 4096 })
+        load::ask(Query::Changes { dir: Path::default(), gaps: None, share, after: None, limit: 4096 })
     };
     let asks = (0..300).map(watch).collect::<Result<Vec<_>>>()?;
     let mut timings = Timings::default();
@@ -198,7 +198,7 @@ fn appends(load: &mut Load, count: u64, writers: u64) -> Result<()> {
     for round in 0..300 {
         (count + round * 20..).take(20).try_for_each(|number| append(load, number))?;
         let since = std::mem::replace(&mut view, load.view()?);
-        let query = Query::Changes { dir: Path::default(), share: None, after: None, limit: 10 };
+        let query = Query::Changes { dir: Path::default(), gaps: None, share: None, after: None, limit: 10 };
         let found = changes.time(|| load.answer(&view, Some(&since), query))?.found;
         ensure!(matches!(found, Found::Changes(page) if page.clone().unpack()?.items.len() == 1));
         let query = Query::Growth { path: path.clone(), from: None, bar: None };

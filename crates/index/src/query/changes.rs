@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use plait_model::gaps::{Gap, MOST_GAPS};
 use plait_model::page::Page;
 use plait_model::query::{Event, Share};
 use plait_model::{Position, path};
@@ -63,6 +64,50 @@ pub struct Watchers<'a> {
 impl<'a> Watchers<'a> {
     pub fn new(now: Reader<'a>, before: Option<Reader<'a>>, recent: &'a Recent) -> Self {
         Self { now, before, recent, sifted: FxHashMap::default(), reports: Reports::default() }
+    }
+
+    /// Every path of the container that has been written, but for those in the gaps.
+    pub fn written(&mut self, mut pager: Pager<Event>, gaps: &[Gap]) -> Result<Page<Event>> {
+        let (now, Some(before)) = (self.now, self.before) else { return pager.finish(None) };
+        let since = &before.sight.view.cut;
+        let gap_at = |name: &[u8]| gaps.iter().take(MOST_GAPS).find(|gap| gap.contains(key::path_of(name)));
+        let add = |pager: &mut Pager<Event>, name: &[u8], version: Arc<Version>| -> Result<()> {
+            let mut report = Report { event: None, decided_by: version.positions.clone() };
+            if !version.positions.iter().all(|&position| since.contains(position)) {
+                report.event = Some(event(name, version)?);
+            }
+            report.add_to(pager);
+            Ok(())
+        };
+        let (from, to) = pager.keys();
+        let scope = Scope { prefix: key::below(pager.container, b""), share: None };
+        let Some(difference) = self.recent.difference(&scope, since, now.sight.view) else {
+            return pager.walk(now.table, |pager, name, cursor| {
+                if gap_at(name).is_none() {
+                    return add(pager, name, now.version_at(name, cursor)?);
+                }
+                pager.looked(&[]);
+                Ok(())
+            });
+        };
+        let (mut at, end) = (difference.rank(&from), difference.rank(&to));
+        while at < end {
+            let name = difference.name(at);
+            at += 1;
+            if let Some(gap) = gap_at(name) {
+                at = at.max(
+                    gap.before
+                        .as_ref()
+                        .map_or(end, |path| difference.rank(&key::name(pager.container, path))),
+                );
+                continue;
+            }
+            add(&mut pager, name, now.version(name)?)?;
+            if pager.is_full() {
+                return pager.finish((at < end).then_some(name));
+            }
+        }
+        pager.finish(None)
     }
 
     pub fn changes(&mut self, mut pager: Pager<Event>, share: Option<Share>) -> Result<Page<Event>> {
@@ -147,11 +192,14 @@ fn report(before: Option<Reader>, name: &[u8], version: Arc<Version>) -> Result<
     };
     let mut report = Report { event: None, decided_by: version.positions.clone() };
     if changed {
-        let path = key::checked_path(name)?;
-        let stat = into_inode(version).map(|inode| inode.into_stat(path.clone()));
-        report.event = Some(Event { path, stat });
+        report.event = Some(event(name, version)?);
     }
     Ok(report)
+}
+
+fn event(name: &[u8], version: Arc<Version>) -> Result<Event> {
+    let path = key::checked_path(name)?;
+    Ok(Event { stat: into_inode(version).map(|inode| inode.into_stat(path.clone())), path })
 }
 
 fn has_changed(before: Reader, name: &[u8], version: &Version) -> Result<bool> {

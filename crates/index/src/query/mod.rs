@@ -54,9 +54,13 @@ pub fn answer(
                 let list = if *recursive { list::recursive } else { list::flat };
                 Found::List(list(now, pager, *detail)?.pack())
             }
-            Query::Changes { dir, share, after, limit } => {
+            Query::Changes { dir, share, gaps, after, limit } => {
                 let pager = Pager::new(container, dir, after.as_ref(), *limit, &paging, &mut decided_by);
-                Found::Changes(watchers.changes(pager, *share)?.pack())
+                let page = match gaps {
+                    Some(gaps) => watchers.written(pager, gaps),
+                    None => watchers.changes(pager, *share),
+                };
+                Found::Changes(page?.pack())
             }
             Query::Activity { dir, among } => match (&since, now.sight.view) {
                 (Some(since), View { cut, ahead }) if ahead.is_empty() => {

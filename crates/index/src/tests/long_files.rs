@@ -183,8 +183,13 @@ fn many_watchers_in_one_call_get_what_each_would_get_alone() {
     let (mut s, rows) = counted(Tuning::default());
     (0..2000).for_each(|id| _ = s.write(id % 3, id, &format!("d/{id}"), append(id, 4)));
     let share = |number: u32| Some(Share { number: number % 10, of: 10, salt: (number / 100).into() });
-    let query =
-        |number| Query::Changes { dir: rig::path("d"), share: share(number), after: None, limit: 4096 };
+    let query = |number| Query::Changes {
+        dir: rig::path("d"),
+        gaps: None,
+        share: share(number),
+        after: None,
+        limit: 4096,
+    };
     let ask = |number| Ask { container: rig::CONTAINER.try_into().unwrap(), query: query(number) };
     let asker = s.since(&Cut::default());
     let together =

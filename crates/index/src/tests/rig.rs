@@ -216,7 +216,7 @@ impl Asker<'_> {
     }
 
     pub fn changes(&self, dir: &str, share: Option<Share>, limit: u32) -> (Vec<Event>, Vec<Position>) {
-        let query = |after| Query::Changes { dir: path(dir), share, after, limit };
+        let query = |after| Query::Changes { dir: path(dir), gaps: None, share, after, limit };
         let page = |found| if let Found::Changes(page) = found { page.unpack().ok() } else { None };
         self.pages(limit, query, page, |event| &event.path)
     }

@@ -6,6 +6,8 @@ use plait_model::access::Shown;
 
 use super::{Event, Link, Outcome, Session};
 use crate::wire::client::{At, Basis, Call, CallId, GUESS_AFTER, Read, Request, Response, Value};
+use crate::wire::locks::LockCall;
+use crate::wire::read_leases::LeaseCall;
 use crate::{Error, Now, ms};
 
 pub(super) struct Calling<W> {
@@ -44,7 +46,7 @@ impl<W> Calling<W> {
     pub fn is_prompt(&self) -> bool {
         match &self.call {
             Call::Read { at, .. } | Call::ReadEarly { at, .. } => matches!(at, At::Latest | At::Pinned(_)),
-            Call::Lock(_) => true,
+            Call::Lock(call) => !matches!(call, LockCall::ReadLease(LeaseCall::Listen)),
             Call::Time { .. } => true,
             _ => false,
         }

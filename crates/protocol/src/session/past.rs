@@ -5,7 +5,7 @@ use std::sync::Arc;
 use plait_model::access::{Allowance, Shown};
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::history::AsOf;
-use plait_model::{Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time, View};
+use plait_model::{Cut, CutName, Deps, LaneCut, LaneId, LogId, Offset, Position, Time, View};
 use rustc_hash::FxHashMap;
 
 use super::losses::Losses;
@@ -25,6 +25,8 @@ pub struct Horizon {
     pub views: u64,
     /// What `views` was when it last saw a write for the first time.
     pub news: u64,
+    /// How often it has seen something beyond the cut that its [cache had reached](super::Session::cache_reached).
+    pub unchecked: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -52,6 +54,7 @@ pub struct Past {
     pub(super) losses: Losses,
     /// The one view of a session that reads the past.
     fixed: Option<View>,
+    cache_at: Option<Arc<Cut>>,
 }
 
 impl Default for Past {
@@ -71,6 +74,7 @@ impl Default for Past {
             early: None,
             losses: Losses::default(),
             fixed: None,
+            cache_at: None,
         }
     }
 }
@@ -165,6 +169,15 @@ impl Past {
     /// The session may have been shown anything that its present cut has.
     pub(super) fn expect_news(&mut self) {
         self.horizon.news = self.horizon.views;
+        self.note_unchecked();
+    }
+
+    fn cache_covers(&self, cuts: &[CutName]) -> bool {
+        self.cache_at.as_ref().is_some_and(|at| cuts.iter().all(|&cut| at.covers_name(cut)))
+    }
+
+    fn note_unchecked(&mut self) {
+        self.horizon.unchecked += u64::from(!self.cache_covers(&self.basis.marks));
     }
 
     /// Takes in the positions that stand for every log of a lane. Only a cut can name that.
@@ -190,6 +203,9 @@ impl Past {
             let end = self.pending.entry(log).or_default();
             if position.end > *end {
                 (*end, self.horizon.news) = (position.end, self.horizon.views);
+                if self.cache_at.as_ref().is_none_or(|cut| !cut.contains(position)) {
+                    self.note_unchecked();
+                }
             }
         }
     }
@@ -197,7 +213,7 @@ impl Past {
     /// Depends on `cut`, all of which the session has had in view, in place of the positions in it.
     pub(super) fn collapse(&mut self, cut: Arc<Cut>) {
         // Nothing in the cut will count as seen for the first time.
-        self.horizon.news = self.horizon.views;
+        self.expect_news();
         self.pending.retain(|&(lane, log), &mut end| !cut.contains(Position { lane, log, end }));
         self.pending.shrink_to_fit();
         let mut deps = Deps { positions: Vec::new(), whole: self.pending_whole.take() };
@@ -242,6 +258,28 @@ impl Past {
 }
 
 impl<W> super::Session<W> {
+    /// Makes its later views cover these cuts of its site.
+    pub fn cover(&mut self, cuts: &[CutName]) {
+        let Past { basis: Basis { marks, .. }, horizon, .. } = &mut self.past;
+        for &cut in cuts {
+            if marks.iter().all(|old| old.term != cut.term || old.round < cut.round) {
+                marks.retain(|old| old.term != cut.term);
+                marks.push(cut);
+                horizon.views += 1;
+            }
+        }
+    }
+
+    /// Its owner's cache has nothing that `cut` outdates. Gives [`Horizon::unchecked`], unless it has seen a later cut.
+    pub fn cache_reached(&mut self, cut: Arc<Cut>) -> Option<u64> {
+        self.past.cache_at = Some(cut);
+        self.past.cache_covers(&self.past.basis.marks).then_some(self.past.horizon.unchecked)
+    }
+
+    pub fn expect_cache_at(&mut self, cuts: &[CutName]) {
+        self.past.horizon.unchecked += u64::from(!self.past.cache_covers(cuts));
+    }
+
     /// Makes all later reads leave out what is after `as_of`. Gives the view to make them at, which is `view` unless the session
     /// carries on from one at the same time.
     pub fn go_back(&mut self, as_of: AsOf, view: Option<View>) -> Option<View> {

@@ -196,6 +196,8 @@ pub enum Read {
     Changes {
         dir: Path,
         share: Option<Share>,
+        /// For a cache: every path that was written outside these, even if it has ended as it began.
+        gaps: Option<Vec<plait_model::gaps::Gap>>,
         since: Option<Arc<Cut>>,
         after: Option<Path>,
         wait: Duration,

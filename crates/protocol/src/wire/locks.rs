@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::client::Seq;
 use super::peer::RequestId;
+use super::read_leases::{LeaseCall, LeaseMessage, Notice, PollId};
 use crate::ms;
 
 /// A holder that a voter has not heard from for this long may lose its lock to another.
@@ -131,6 +132,7 @@ pub enum LockCall {
     Look(LockKey, Tellers),
     /// Answered after a random while, which grows with the number of attempts so far.
     Pause(u32),
+    ReadLease(LeaseCall),
 }
 
 /// All that a session has of a lock. It renews the lease.
@@ -176,11 +178,14 @@ pub enum Ruling {
     Again,
     /// No majority knows the grant.
     Lost,
+    /// The answer to [`LeaseCall::Listen`].
+    Recalled(Vec<(PollId, Notice)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LockMessage {
     Asks(Vec<Ask>),
+    ReadLeases(Vec<LeaseMessage>),
     Votes {
         /// Changes whenever the voter helps another to start voting, whose earlier votes may then be void.
         helped: u64,

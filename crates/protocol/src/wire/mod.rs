@@ -8,6 +8,7 @@ pub mod lasting;
 pub mod locks;
 pub mod patcher;
 pub mod peer;
+pub mod read_leases;
 pub mod round;
 pub mod roundup;
 pub mod side;

@@ -39,9 +39,15 @@ impl Reading {
     }
 
     fn asks_for_changes(&self, shards: Vec<ShardId>) -> Vec<(ShardId, Ask)> {
-        let Read::Changes { dir, share, after, .. } = &self.read else { return Vec::new() };
+        let Read::Changes { dir, share, gaps, after, .. } = &self.read else { return Vec::new() };
         let limit = part_of_page(u32::MAX, shards.len());
-        let query = Query::Changes { dir: dir.clone(), share: *share, after: after.clone(), limit };
+        let query = Query::Changes {
+            dir: dir.clone(),
+            share: *share,
+            gaps: gaps.clone(),
+            after: after.clone(),
+            limit,
+        };
         let ask = Ask { container: self.container.clone(), query };
         shards.into_iter().map(|shard| (shard, ask.clone())).collect()
     }
