@@ -22,7 +22,7 @@ A gap with later batches was taken for lost data if two machines had them. That 
 cut's torn page for a loss. A batch now ends with the offset to which its lane was sealed when it was made. If that is beyond the
 gap's start, the gap was acknowledged. It costs 2 to 6 bytes a batch. Batches of 0.4.0 go by the old rule.
 
-Batches that are under way together cannot say that of each other. So a write in one of them [waits](bugs/store/a_gap_among_a_lanes_last_batches_raises_an_alarm.md)
+Batches that are under way together cannot say that of each other. They say that [both disks synced them in order](one-seal.md), or else a write in one of them [waits](bugs/store/a_gap_among_a_lanes_last_batches_raises_an_alarm.md)
 for a later batch, which is empty if no other comes. A record that borrows [waits in the same way](bugs/stalls/paused_node_leaves_no_stuck_record.md).
 
 ## Inventories

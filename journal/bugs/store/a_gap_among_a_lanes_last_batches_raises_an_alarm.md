@@ -13,4 +13,6 @@ sealed lane says that itself. Otherwise the write waits for a later batch, which
 **Cost.** A write whose batch overlaps the one before waits for one more sync. A writer that waits for each acknowledgement on a quiet node
 pays nothing, and nor do staged blocks. If every copy of that later batch is lost too, nothing is left to raise the alarm.
 
+Since 0.10.0 only a batch that is full before its turn pays that: see [one seal](../../one-seal.md).
+
 **Test.** `last_copies::a_gap_among_a_lanes_last_batches_raises_an_alarm` in the simulator.
