@@ -34,7 +34,7 @@ One alarm is new: a batch that only its author had synced rots there, and the ne
 | **Each disk syncs in order** | Chosen. |
 
 Fifteen four-core machines, 3,000 writes a second each, for 20 s. **Each row is one run**, on hosts that took 3 to 55% of a core from the median machine, so the
-p99s of the variants cannot be ranked. The medians and the processor time can. Commit `TRIAL` has the switches.
+p99s of the variants cannot be ranked. The medians and the processor time can.
 
 | Build | Acknowledgement p50, p99, ms | Node's CPU for a write, µs |
 | --- | --- | --- |

@@ -30,7 +30,7 @@ fn ticks() -> (u64, u64) {
 
 pub async fn meter(shared: Arc<Shared>, cores: usize) {
     let used = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-    let (mut had_used, mut had_ticks, mut cpu) = (used(), ticks(), Cpu::default());
+    let (mut had_used, mut had_ticks, mut cpu) = (used(), ticks(), Cpu { cores, ..Cpu::default() });
     for step in 1u64.. {
         tokio::time::sleep(PERIOD).await;
         let before = std::mem::replace(&mut had_used, used());

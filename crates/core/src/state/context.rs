@@ -19,7 +19,6 @@ use plait_protocol::wire::wan::Class;
 use plait_protocol::{Error, Now};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use super::beat;
 use super::caller::{self, Caller, OwnReads, Purpose};
 use super::cuts::Cuts;
 use super::directory::Directory;
@@ -150,7 +149,7 @@ impl Context {
             is_stranger: topology.version > 1,
             floor: Floor::new(setup.retention, setup.history, pledged.pledge),
             wan: Wan::default(),
-            load: Load { pace: Pace::new(0, 0.0, 0.0), hurry, pressure, cpu, stages, written },
+            load: Load { pace: Pace::new(0, 0.0, cpu), hurry, pressure, cpu, stages, written },
             policy_digest: setup.disk.policy.digest(),
             policy: Arc::new(setup.disk.policy),
         };
@@ -174,9 +173,8 @@ impl Context {
 
     pub fn adjust_pace(&mut self) {
         let pace =
-            Pace::new(self.members().count(), self.load.written.per_second(self.io.now), self.load.cpu.node);
-        let batch = pace.batch.min(beat::longest_gap(self.load.cpu.machine));
-        self.load.pace = self.load.hurry.make_way(self.io.now, Pace { batch, ..pace });
+            Pace::new(self.members().count(), self.load.written.per_second(self.io.now), self.load.cpu);
+        self.load.pace = self.load.hurry.make_way(self.io.now, pace);
     }
 
     /// Sends the topology to a node that has shown an older one.

@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use plait_protocol::{Now, ms};
 
+use super::beat;
+use super::io::Cpu;
+
 /// Timeouts are checked this often.
 pub const TICK: Duration = ms(20);
 
@@ -16,6 +19,8 @@ const EFFORT: (f64, f64) = (5.0, 2.0);
 /// acknowledgements within 25 ms, and other sites within a second.
 const CRAMPED: Range<f64> = 0.05..0.08;
 const CRAMPED_ROUND: Duration = ms(120);
+/// Many bytes space batches this far whatever processors are idle, since syncs queue at the disk too.
+const SPARES_THE_DISK: Duration = ms(4);
 
 /// What a hastened round sets aside for each node at ease. That grows with the square of the load.
 const HASTENED_EACH: Duration = Duration::from_micros(100);
@@ -38,15 +43,16 @@ pub struct Pace {
 
 impl Pace {
     /// A sync or a message costs as much CPU as tens of kilobytes, so a busy node sends fewer and larger.
-    pub fn new(nodes: usize, bytes_per_s: f64, cpu_share: f64) -> Self {
+    pub fn new(nodes: usize, bytes_per_s: f64, cpu: Cpu) -> Self {
         let effort = (bytes_per_s / EASE).max(1.0);
         let effort = effort.min((EFFORT.0 * EFFORT.0 / effort).max(EFFORT.1));
-        let cramp = ((cpu_share - CRAMPED.start) / (CRAMPED.end - CRAMPED.start)).clamp(0.0, 1.0);
+        let cramp = ((cpu.node - CRAMPED.start) / (CRAMPED.end - CRAMPED.start)).clamp(0.0, 1.0);
+        let longest = beat::longest_gap(cpu);
         let by_size = Duration::from_micros(750) * nodes as u32;
         let hastened = HASTENED_EACH.mul_f64(nodes as f64 * (bytes_per_s / EASE).clamp(1.0, 8.0).powi(2));
         let heartbeat = by_size.max(ms(80));
         Self {
-            batch: ms(2).mul_f64(effort - 1.0).max(ms(8).mul_f64(cramp)),
+            batch: ms(2).mul_f64(effort - 1.0).min(longest.max(SPARES_THE_DISK)).max(longest.mul_f64(cramp)),
             round: by_size
                 .max(ms(8).mul_f64(effort.powf(1.4)))
                 .clamp(CRAMPED_ROUND.mul_f64(cramp), CRAMPED_ROUND),
