@@ -223,7 +223,7 @@ impl Session {
         loop {
             let (from, to) = self.ends(from, to, Last::Keep).await?;
             turn.extend([from.path.clone(), to.path.clone()]);
-            let rules = RenameRules { is_dir: from.is_dir(), ..RenameRules::default() };
+            let rules = RenameRules { is_dir: from.is_dir(), reads_ahead: true, ..RenameRules::default() };
             let mut rename = Rename::claim(self, from.path, to.path, rules).await?;
             match rename.commit(|_| Ok(())).await {
                 // The source has become a directory, or is none any more.

@@ -297,6 +297,6 @@ impl Session {
     pub async fn create(&self, path: impl AsRef<[u8]>, data: impl Into<Bytes>, attrs: Attrs) -> Result<()> {
         let claim = self.claim(&path).await?;
         self.put_with(path, data, attrs).await?;
-        claim.release().await
+        claim.release_acknowledged().await
     }
 }

@@ -2,7 +2,7 @@
 
 use futures::future::join;
 use plait_client::Error;
-use plait_model::SiteId;
+use plait_model::{Path, SiteId};
 use plait_sim::node;
 
 use crate::restarts::restart_site;
@@ -99,5 +99,52 @@ fn a_dead_claim_holds_up_a_rename_above_it_for_a_lease_and_no_other_change() {
         assert!(matches!(client.mv("d", "e").await, Err(Error::Unavailable(_))));
         client.mv("d", "e").await.unwrap();
         assert!((began + ms(9000)..began + ms(15_000)).contains(&sim.now()));
+    });
+}
+
+#[test]
+fn a_rename_takes_an_append_along_or_its_writer_finds_the_rename() {
+    case(&[THREE], async |sim| {
+        let (renamer, writer) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        for (from, to, target) in [("d/f", "d/g", "d/g"), ("d", "e", "e/f")] {
+            let mut outcomes = Vec::new();
+            for step in 0..60 {
+                let at = |name: &str| format!("{}-{step}/{name}", from.len());
+                let file = at("d/f");
+                publish(sim, node(0, 0), &file, "").await;
+                sees(sim, &writer, &file, "").await;
+                let born = writer.session.latest().stat(&file).await.unwrap().lineage.born.unwrap();
+                let moving = async {
+                    sim.sleep(ms(8)).await;
+                    renamer.mv(&at(from), &at(to)).await.unwrap();
+                };
+                let appending = async {
+                    sim.sleep(Duration::from_micros(300) * step).await;
+                    writer.write(&file, Effect::ToFile(born, append("line").into())).await.unwrap();
+                    writer.session.meet_renames(&Path::file(&file).unwrap()).await.unwrap();
+                    writer.get(&file).await.unwrap().is_some()
+                };
+                let is_confirmed = join(moving, appending).await.1;
+                assert!(!is_confirmed || renamer.get(&at(target)).await.unwrap().unwrap() == "line");
+                outcomes.push(is_confirmed);
+            }
+            assert!(outcomes.contains(&true) && outcomes.contains(&false));
+        }
+    });
+}
+
+#[test]
+fn a_rename_that_is_sent_after_its_claim_has_passed_to_another_makes_no_second_copy() {
+    case(&[THREE], async |sim| {
+        publish(sim, node(0, 0), "d/task", "data").await;
+        let (slow, other) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        slow.stop_before_writing(ms(14_000));
+        let taking = async {
+            sim.sleep(ms(11_000)).await;
+            other.mv("d/task", "d/taken").await.unwrap();
+        };
+        assert!(join(slow.mv("d/task", "d/late"), taking).await.0.is_err());
+        sim.sleep(ms(5000)).await;
+        assert_eq!(files_below(&other, "d").await, ["taken"]);
     });
 }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::Errno;
+use futures::future::{join_all, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 use plait_client::{Claim, Error, Path, Stat};
 use plait_model::OrderKey;
 
@@ -68,14 +70,21 @@ impl Volume {
         let linking = tokio::spawn(async move {
             let _alone = alone;
             let copied = self.copy(ino, &to).await;
-            let released = futures::future::try_join_all(claims.map(Claim::release)).await.map_err(errno);
             self.state.lock().cache.doubt_name(&to);
-            let (from, key) = copied?;
-            released?;
+            let (from, key) = match copied {
+                Ok(copied) => copied,
+                Err(errno) => return join_all(claims.map(Claim::release)).map(|_| Err(errno)).await,
+            };
             // It now lists the new name, which a change in another mount must reach.
             self.state.lock().cache.doubt(&from);
-            futures::try_join!(self.announce_entry(&to), self.announce(&from))?;
-            let stat = self.stat(&to).await?.ok_or(Errno::ENOENT)?;
+            let releasing = try_join_all(claims.map(Claim::release_acknowledged)).map_err(errno);
+            let (.., stat) = futures::try_join!(
+                releasing,
+                self.announce_entry(&to),
+                self.announce(&from),
+                self.stat(&to)
+            )?;
+            let stat = stat.ok_or(Errno::ENOENT)?;
             let inodes = &mut self.state.lock().inodes;
             let branch = inodes.get(ino)?.stat.ties.branch;
             if stat.lineage.born == key && stat.ties.branch == branch {
