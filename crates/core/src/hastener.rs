@@ -6,13 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plait_model::{LaneId, Offset, Position, ShardId};
+use plait_model::{LaneId, Offset};
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::round::demand::Demand;
 use plait_protocol::{Now, ms};
 
 use crate::lane::keeper::Keepers;
-use crate::round::relay::DIRECT_UP_TO;
 use crate::round::voter::Voter;
 use crate::ship::shipper::Head;
 use crate::state::context::Context;
@@ -20,20 +19,22 @@ use crate::state::pace::Pacer;
 
 /// A call that has waited this long for the batches will not notice a round more.
 const KEPT: Duration = ms(1000);
+const MOST_KEPT: usize = 64;
 
 #[derive(Default)]
 pub struct Hastener {
-    /// How far each lane that this node keeps is awaited, and until when.
-    awaited: BTreeMap<LaneId, (Offset, Now)>,
+    /// What is awaited of the lanes that this node keeps, and until when.
+    awaited: BTreeMap<(LaneId, Offset), Now>,
     asking: Pacer,
     feeding: Pacer,
 }
 
 impl Hastener {
     pub fn awaited(&mut self, cx: &mut Context, lane: LaneId, end: Offset) {
-        let awaited = self.awaited.entry(lane).or_insert((end, cx.now() + KEPT));
-        awaited.0 = end.max(awaited.0);
-        cx.wake_now();
+        if self.awaited.len() < MOST_KEPT {
+            self.awaited.insert((lane, end), cx.now() + KEPT);
+            cx.wake_now();
+        }
     }
 
     pub fn advance(&mut self, cx: &mut Context, voter: &Voter, keepers: &mut Keepers) {
@@ -52,18 +53,14 @@ impl Hastener {
                 _ => {}
             }
         }
-        self.awaited.retain(|&lane, &mut (end, until)| cx.now() < until && cx.cuts().known.upto(lane) < end);
-        let is_sealed = |lane, end| keepers.get(lane).is_some_and(|keeper| keeper.sealed() >= end);
-        if self.awaited.iter().any(|(&lane, it)| is_sealed(lane, it.0)) && cx.paced(&mut self.feeding, gap) {
-            let sealed: Vec<_> = self.awaited.extract_if(.., |&lane, it| is_sealed(lane, it.0)).collect();
-            for (lane, (end, _)) in sealed {
-                // A large site's feeds go by couriers, at their own pace.
-                if cx.members().nth(DIRECT_UP_TO).is_none() {
-                    let awaited = [Position { lane, log: 0, end }];
-                    ShardId::all(cx.site().shards).for_each(|shard| keepers.feed_now(cx, shard, &awaited));
-                }
+        self.awaited.retain(|&(lane, end), until| cx.now() < *until && cx.cuts().known.upto(lane) < end);
+        let is_sealed = |&(lane, end): &_| keepers.get(lane).is_some_and(|keeper| keeper.sealed() >= end);
+        if self.awaited.keys().any(is_sealed) && cx.paced(&mut self.feeding, gap) {
+            let sealed = self.awaited.extract_if(.., |it, _| is_sealed(it)).map(|(it, _)| it);
+            for (lane, end) in BTreeMap::from_iter(sealed) {
                 cx.send(cutter, Message::Demand(Demand::Fed(lane, end)));
             }
+            keepers.outbound.hasten(cx);
         }
     }
 }

@@ -59,6 +59,7 @@ pub struct Outbound {
     /// A poll has set that.
     is_set: bool,
     pacer: Pacer,
+    is_hastened: bool,
 }
 
 impl Outbound {
@@ -94,9 +95,16 @@ impl Outbound {
         cx.wake_at(self.beat.unwrap_or(cx.now()));
     }
 
+    /// The feeds that wait now leave at once.
+    pub fn hasten(&mut self, cx: &mut Context) {
+        self.is_hastened = true;
+        cx.wake_now();
+    }
+
     /// Whether to send now. A beat with nothing to send is skipped.
     pub fn is_due(&mut self, cx: &mut Context, has_feeds: bool) -> bool {
         match self.beat {
+            _ if std::mem::take(&mut self.is_hastened) && has_feeds => true,
             None => {
                 // A courier waits too.
                 let gap = cx.pace().round / if self.is_direct() { 1 } else { 2 };

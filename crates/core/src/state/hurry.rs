@@ -1,7 +1,7 @@
 //! When a writer waits for each acknowledgement, every wake-up on its path is lost time. Its home node
 //! and that node's partner then expect their next input so soon that they had better not sleep.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use plait_model::{LaneId, Offset};
@@ -19,22 +19,28 @@ const BACKGROUND: Duration = ms(20);
 pub struct Hurry {
     own_until: Now,
     until: Now,
-    /// How far calls wait for lanes to be published, of which the keepers have yet to be told.
-    hastened: BTreeMap<LaneId, Offset>,
+    /// What calls have waited for since `forgotten`, and the part of which the keepers have yet to be told.
+    awaited: BTreeSet<(LaneId, Offset)>,
+    forgotten: Now,
+    untold: Vec<(LaneId, Offset)>,
 }
 
 impl Context {
-    /// A call waits for a cut that takes the lane this far.
+    /// A call waits for a cut that takes the lane this far. It may say so each time that it looks.
     pub fn hasten(&mut self, lane: LaneId, end: Offset) {
-        if self.pace().hastened.is_some() && self.cuts.known.upto(lane) < end {
-            let awaited = self.load.hurry.hastened.entry(lane).or_default();
-            *awaited = end.max(*awaited);
+        let is_wanted = self.pace().hastened.is_some() && self.cuts.known.upto(lane) < end;
+        if is_wanted && self.load.hurry.awaited.insert((lane, end)) {
+            self.load.hurry.untold.push((lane, end));
             self.wake_now();
         }
     }
 
-    pub fn take_hastened(&mut self) -> BTreeMap<LaneId, Offset> {
-        std::mem::take(&mut self.load.hurry.hastened)
+    pub fn take_hastened(&mut self) -> Vec<(LaneId, Offset)> {
+        let hurry = &mut self.load.hurry;
+        if self.io.now > hurry.forgotten + self.load.pace.suspicion {
+            (hurry.awaited, hurry.forgotten) = (BTreeSet::new(), self.io.now);
+        }
+        std::mem::take(&mut hurry.untold)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Refreshes and publications that do not wait for the pace of rounds, and what they cost.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use futures::future::join_all;
@@ -19,6 +19,10 @@ async fn mean(sim: &Sim, call: impl AsyncFn()) -> Duration {
         call().await;
     }
     (sim.now() - began) / 40
+}
+
+fn is_cutter(sim: &Sim, node: NodeId) -> bool {
+    sim.world().node(node).is_some_and(|it| it.is_cutter())
 }
 
 fn to_voter(message: &Message) -> Option<&ToVoter> {
@@ -46,17 +50,18 @@ fn calls_in_a_loop_do_not_wait_for_the_pace_of_rounds() {
 
 #[test]
 fn a_refresh_has_what_only_a_bare_majority_knows_to_be_published() {
-    for shape in [THREE, Shape::of(7), Shape::of(25)] {
+    for (shape, stores) in [(THREE, true), (THREE, false), (Shape::of(7), false), (Shape::of(25), false)] {
         case(&[shape], async move |sim| {
-            let is_cutter = |&it: &NodeId| sim.world().node(it).is_some_and(|it| it.is_cutter());
             let nodes = sim.world().nodes();
-            let (cutter, mut minority): (Vec<_>, Vec<_>) = nodes.into_iter().partition(is_cutter);
+            let (cutter, mut minority): (Vec<_>, Vec<_>) =
+                nodes.into_iter().partition(|&it| is_cutter(sim, it));
             minority.truncate(usize::from(shape.nodes / 2));
             let (reader, writer) = (open(sim, minority[0]).await, open(sim, cutter[0]).await);
             writer.put("f", "old").await.unwrap();
             sees(sim, &reader, "f", "old").await;
             let deafness = sim.world().lose(move |_, to, message| {
-                minority.contains(&to) && to_voter(message).is_some_and(|it| !matches!(it, ToVoter::Poll(_)))
+                let is_heard = |it: &ToVoter| stores && matches!(it, ToVoter::Propose { .. });
+                minority.contains(&to) && to_voter(message).is_some_and(|it| !is_heard(it))
             });
             writer.put("f", "new").await.unwrap();
             writer.session.publish().await.unwrap();
@@ -68,6 +73,37 @@ fn a_refresh_has_what_only_a_bare_majority_knows_to_be_published() {
             assert_eq!(text(&reader, "f").await.unwrap(), "new");
         });
     }
+}
+
+/// The first refresh's answers are slow, and the news of the publication is lost.
+#[test]
+fn a_refresh_takes_no_answer_from_before_it_began() {
+    case(&[THREE], async |sim| {
+        let nodes = sim.world().nodes();
+        let (cutter, others): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|&it| is_cutter(sim, it));
+        let (home, slow) = (others[0], Rc::new(RefCell::new(Vec::new())));
+        let (reader, writer, held) = (open(sim, home).await, open(sim, cutter[0]).await, slow.clone());
+        let deafness = sim.world().lose(move |from, to, message| {
+            if to == home && matches!(message, Message::Demand(Demand::Newest { .. })) {
+                held.borrow_mut().push((from, message.clone()));
+                return true;
+            }
+            to == home && to_voter(message).is_some()
+        });
+        let later = async {
+            writer.put("f", "data").await.unwrap();
+            writer.session.publish().await.unwrap();
+            let heal = async {
+                sim.sleep(ms(2)).await;
+                slow.take().into_iter().for_each(|(from, it)| sim.world().deliver_late(from, home, it));
+                sim.sleep(ms(20)).await;
+                sim.world().heal([deafness]);
+            };
+            futures::join!(reader.refresh(), heal).0
+        };
+        futures::try_join!(reader.refresh(), later).unwrap();
+        assert_eq!(text(&reader, "f").await.unwrap(), "data");
+    });
 }
 
 #[test]
