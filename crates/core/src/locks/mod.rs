@@ -363,6 +363,7 @@ impl Locks {
         match (decision, wanting) {
             (Decision::Yes(mut legacy, floors), Some((basis, ticket, container))) => {
                 keep_highest(&mut legacy.wrote);
+                legacy.wrote.iter().for_each(|wrote| cx.hasten(wrote.lane, wrote.end));
                 let proof = (legacy.proof != Proof::None)
                     .then(|| Box::new(Roundup::proving(cx, Some(container), legacy.proof)));
                 self.calls
