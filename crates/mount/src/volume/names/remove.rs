@@ -76,7 +76,7 @@ impl Volume {
         let removal = self.remove(&dir, &path, claim, pin)?;
         let last = self.state.lock().writes.last();
         let announcing = async {
-            self.stamped(last).await;
+            self.acknowledged(last).await;
             self.announce_dir(&path).await
         };
         futures::try_join!(removal, announcing).map(drop)
