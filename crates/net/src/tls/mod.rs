@@ -127,6 +127,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     }
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
+    socket::widen_first_windows(&socket);
     socket.listen(BACKLOG)
 }
 

@@ -23,7 +23,9 @@ const PROBE: Duration = Duration::from_secs(5);
 /// partition lasted. Linux 6.15 and later can cap the wait.
 const LONGEST_RETRANSMISSION_MS: c_int = 2000;
 const TCP_RTO_MAX_MS: c_int = 44;
-const FIRST_WINDOW: c_int = 8 << 20;
+const FIRST_WINDOW: c_int = 1 << 20;
+const LARGEST_WINDOW: c_int = 0xffff << 14;
+const LINK_BUFFER: c_int = 8 << 20;
 const CLIENT_READ: usize = 32 << 10;
 /// The kernel lowers this to `net.core.wmem_max`.
 const LOCAL_BUFFER: usize = 1 << 20;
@@ -49,10 +51,24 @@ enum Kind {
     Local(Option<Pin<Box<Sleep>>>),
 }
 
-fn advise(socket: &socket2::Socket, level: c_int, option: c_int, value: c_int) {
+fn advise(socket: &impl AsRawFd, level: c_int, option: c_int, value: c_int) {
     let len = size_of::<c_int>() as _;
     // SAFETY: the socket is open, and the call only reads the one integer.
     unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, (&raw const value).cast(), len) };
+}
+
+/// Raising the low-water mark grows the receive buffer and, unlike SO_RCVBUF, leaves it free to grow further.
+fn grow_buffer(socket: &impl AsRawFd, bytes: c_int) {
+    advise(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes);
+    advise(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1);
+}
+
+/// A connection offers its listener's window until large packets come, whatever buffer it gets later. Over a long path,
+/// the usual 64 KiB cost a burst two round trips.
+pub(super) fn widen_first_windows(listener: &impl AsRawFd) {
+    grow_buffer(listener, FIRST_WINDOW);
+    // Older kernels take the mark as the limit of every window.
+    advise(listener, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, LARGEST_WINDOW);
 }
 
 impl Socket {
@@ -105,10 +121,8 @@ impl Socket {
         (self.kind, self.read_size) = (Kind::Link, read_size);
         let socket = &self.watched.socket;
         advise(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, LONGEST_RETRANSMISSION_MS);
-        // BBR takes a small first window for the path's capacity, and needs seconds to recover. Raising
-        // the low-water mark grows the buffer and, unlike SO_RCVBUF, leaves it free to grow further.
-        advise(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, FIRST_WINDOW);
-        advise(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1);
+        // BBR takes a small first window for the path's capacity, and needs seconds to recover.
+        grow_buffer(socket, LINK_BUFFER);
         // On a slow link, megabytes queued in the kernel would hold up every urgent message.
         let _ = socket.set_tcp_notsent_lowat(2 * read_size as u32);
     }
