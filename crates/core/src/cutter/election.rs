@@ -20,6 +20,9 @@ const UNREST: (f64, Duration) = (4.0, ms(10_000));
 const NODES_PER_STRETCH: usize = 10;
 /// A node that is swamped lets so many others go first.
 const SWAMPED_RANKS: u32 = 8;
+/// The cutter's own work may be what swamps it, and would swamp the next. So it resigns only if its waits are this long, and
+/// there is less unrest than this.
+const RESIGNING: (Duration, f64) = (ms(30), 0.5);
 
 pub struct Election {
     heard_any: Now,
@@ -95,7 +98,8 @@ impl Election {
         let is_swamped = cx.members().count() > DIRECT_UP_TO
             && cx.directory().is_shunned(cx.me())
             && cx.disk().delays.is_swamped();
-        if is_swamped && cutter.take().is_some() {
+        let may_resign = cx.disk().delays.typical() > RESIGNING.0 && self.unrest(cx.now()) < RESIGNING.1;
+        if is_swamped && may_resign && cutter.take().is_some() {
             tracing::info!("no longer the cutter, since this node is swamped");
         }
         let is_served = cx.now() < self.heard_any.min(self.heard_quorate) + cx.pace().suspicion;

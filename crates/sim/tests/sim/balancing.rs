@@ -235,7 +235,7 @@ fn a_large_site_does_not_keep_a_starved_cutter() {
             Vec::from_iter(world.nodes().into_iter().filter(|&it| world.node(it).unwrap().is_cutter()))
         };
         let [starved] = cutters()[..] else { panic!("{:?}", cutters()) };
-        throttle_node(sim, starved, ms(70), ms(100), 30).await;
+        throttle_node(sim, starved, ms(70), ms(100), 40).await;
         assert!(matches!(cutters()[..], [other] if other != starved), "{:?}", cutters());
     });
 }
