@@ -78,19 +78,19 @@ The delay is how long the node's writes wait for the disk, or its timers for the
 with more weight on the longer waits. Strain is the sum of the two parts, so a slow machine stands out even where
 workflows keep every machine busy.
 
-A node is *swamped* if its slowness is 60 or more, and it has also been in a wait of over 25 ms for half of the last 0.75 s.
+A node is *swamped* if its slowness is 60 or more, and it has also been in a wait of over 10 ms for half of the last 0.75 s.
 The cutter looks for that ten times a second.
 
 ### What moves
 
 | Work | Leaves when | Cost |
 | --- | --- | --- |
-| Copies of other nodes' lanes, one every 2 s, or all at once from a swamped node | strain is 60 or more, and 20 above another node's | none; written data stays where it is |
+| Copies of other nodes' lanes, one every 2 s, or all at once from a swamped node | strain is 60 or more, and 20 above another node's; for the keeper's copy, 90 or a slow or filling node | none for a second copy; a new keeper pauses the lane for some round trips |
 | An index replica | strain has been 60 or more, and 20 above that of another node with a replica, for 10 s | the new replica reads the index records of all lanes; the old one serves until it is ready |
 | Writers, a quarter every 2 s, or all at once from a swamped node | slowness has been 60 or more for 10 s, which is a delay of 2.5 times the usual; or the node is still swamped after 0.8 s | each session reconnects, and its writes then cross the network once more |
 
 - Each move of a copy adds a range to the directory for good. So a cutter makes three for each node, and then one for each
-  node in ten minutes. A node that is slow or short of space can still shed one every 2 s.
+  node in ten minutes. A node that is slow or short of space can still shed one every 2 s, and a swamped one sheds all.
 - A replica waits one more second for each 50 MB of lanes that the site has for each node, and four times as long each
   time that its shard has moved again. At most one shard in eight, or else one, moves at a time. The cutter logs `moving an index replica`.
 - Writers stay with a node that is only busy, and when most of the site is as slow. Heavy writers
@@ -111,6 +111,15 @@ In the simulation one node of eight turns slow, and six writers are at that node
 
 ### Limits
 
-- Nothing moves back until its new node is strained in turn. A session that has left its own machine stays away.
+- Copies and replicas do not move back until their new node is strained in turn. Nor does a session that only reads.
 - A restart of the whole site forgets the moves. Replicas that had moved are then built again where they began.
-- The cutter's own job does not move by strain.
+- The cutter's own job moves only from a swamped node, at a site of over 24.
+
+### Writers come home
+
+At first they were not called back, because an emptied node always looks healthy. But with a dozen writers on each machine, every
+restart or stall then left their writes crossing the network for good, at neighbours that had loads of their own.
+
+The node that took a writer in sends it back once the writer's own node has been sound for 5 s. It does so only if it has seen that
+node in trouble, or a client that cannot reach its own machine's node would be sent there for ever. The cutter answers the old
+objection: each time that a node loses its writers again within two minutes, it stays shunned 30 s longer.

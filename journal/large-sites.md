@@ -64,3 +64,26 @@ The simulation as a whole took about 6% of a core for each node, with cold cache
 - A watch waits for its session's own writes, which added 20 to 80 ms to the p99.
 - While the cutter is silent, each node with a quiet writer asks all others for the time. A roundup always asks all. Both were only read.
 - The first sweep reads every record of a replica. We did not measure whether that is what slowed the run of 200 million files.
+
+## With stalls and starved nodes
+
+On 300 machines visibility p99 had been 7 s. The simulation then got nodes that are busy for 0.3 ms after each step (`--step 300`), and
+starved ones that run for 20 ms in every 170 (`--starved N`). It carries 8-byte writes, so it tries the rounds, feeds and readers, and not the shipping.
+
+| Nodes | Faults | Visibility p50, p99, worst, ms | A node's messages a second: median, worst, cutter | Connections in use: median, cutter |
+| --- | --- | --- | --- | --- |
+| 240 | stalls of up to 200 ms, 12 a minute | 297, 488, 690 | 851, 1,411, 1,283 | 118, 201 |
+| 510 | those, and one node in 100 starved | 302, 481, 748 | 936, 1,339, 1,882 | 193, 373 |
+| 999 | the same | 316, 513, 887 | 1,062, 2,150, 2,594 | 278, 692 |
+
+So size alone does not explain the 7 s, and the suspects that are left are those of [shipping](shipping-without-a-tail.md). That run has not been reproduced.
+At 999 nodes the cutter sends and receives 12 MB a second. No pair of nodes at a site goes idle: at a real site of 36 each was connected to all others from its start,
+and TCP probes a quiet connection every 10 s.
+
+Two single nodes could still slow a whole site.
+
+- **A courier** fed both replicas of its shards, so its stall stopped their reads. Each replica of a shard now has couriers of its own, which doubles
+  the bytes from keepers to couriers. At 240 nodes, with stalls of up to 1 s and one node in 40 starved, p50 went from 443 and 455 ms to 410 and 389. The p99
+  did not gain: 1,141 and 1,183 against 1,290 and 1,099. Those runs had the next change too.
+- **The cutter** now lays down its job if it stays swamped after it has lost its copies and writers. Its own work might be what swamps it, and would swamp the next.
+  So it does that only for long waits, and not soon after another change of cutter.
