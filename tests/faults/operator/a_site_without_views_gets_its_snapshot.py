@@ -50,7 +50,8 @@ while steady < 6:
     assert now() < deadline
     time.sleep(1)
     steady = steady + 1 if (missing := at().status()["missing"]) else 0
-for lane in {it["lane"] for it in missing}:
+# Corvel's lane comes first, while Arden still gives no views.
+for lane in sorted({it["lane"] for it in missing}, reverse=True):
     print(run("plait", "admin", "declare-lost", "--let-in", "--yes", CLUSTER, lane, check=True).stdout)
 run("plait", "health", "--wait", "30", check=True)
 time.sleep(3)
