@@ -51,3 +51,28 @@ impl Congestion {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn bbr_restarts_only_on_a_connection_that_keeps_up() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = Socket::from(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+        socket.set_nonblocking(true).unwrap();
+        let has_bbr = Congestion::choose(&socket, true).started.is_some();
+        let restarts = || {
+            let started = Some(Instant::now() - 2 * RESTART_EVERY);
+            let mut congestion = Congestion { started };
+            congestion.before_sending(&socket);
+            assert_eq!(socket.tcp_congestion().unwrap().starts_with(b"bbr"), has_bbr);
+            congestion.started != started
+        };
+        assert!(restarts());
+        while socket.send(&[0; 1 << 16]).is_ok() {}
+        assert!(!restarts());
+    }
+}

@@ -80,6 +80,24 @@ fn a_backlog_leaves_the_index_to_local_writers() {
     case(&[THREE, THREE], async move |sim| catches_up(sim, size, |it| it.index_per_kb = ms(2)).await);
 }
 
+#[test]
+fn a_lane_catches_up_though_its_keeper_is_late_to_every_tick() {
+    case(&[THREE, THREE], async |sim| {
+        (0..3).for_each(|number| sim.world().change(node(1, number), |it| it.step = ms(70)));
+        let writer = write_until(sim, node(0, 0), Size { data: 30_000, meta: 1000 }, sim.now() + ms(16_000));
+        let check = async {
+            let unshipped = stop_shipping(sim, |_| true);
+            sim.sleep(ms(2000)).await;
+            sim.world().heal([unshipped]);
+            sim.sleep(ms(12_000)).await;
+            let last = open(sim, node(0, 0)).await;
+            last.put("last", "word").await.unwrap();
+            last.flush(ms(1700)).await.unwrap();
+        };
+        join(writer, check).await;
+    });
+}
+
 /// Writes 3 MB of records and next to no data.
 async fn write_records(client: &Client) {
     for dir in 0..5 {
