@@ -36,7 +36,9 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 - Deleting many very deep paths can delay other sessions' deep puts in that container past their time-out. One rename of many such paths is not paced at all.
 - On a local file system that records no time of birth, a download can refuse a link that `ln -sfn` made.
 - A process that exits at once after a failed exclusive creation can leave its locks for 10 s.
-- In one of 19 runs of `a_rename_outlasts_a_restart_of_its_site`, on a loaded machine, writes were not acknowledged for 30 s and four calls failed. Not traced.
+- While a site is down, a child that leaves its parent's unsaved files for `exec` to close waits for the site. By reading, the mount would then hang on `/proc` if that save failed, since `exec` holds a lock on it.
+- In overload a mount's calls take seconds, since a node holds back light writers too.
+- At a site of three with a dead node, a restart of another costs the holders of `flock` and `fcntl` their locks.
 
 ## The simulation
 
