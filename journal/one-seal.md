@@ -62,3 +62,8 @@ the runs above, and 2 ms with twenty.
 A rename is acknowledged only if both machines' bars allow it, and either disk may be the one that is left. So both must learn the outcome, which is a second round.
 If the author acknowledged before that, an old disk could bring back an acknowledged rename that is then dropped. If the first batch claimed the outcome, a node that dies with the only
 copy would leave [a record that needs an operator](bugs/stalls/paused_node_leaves_no_stuck_record.md).
+
+## Writes that a program waits for
+
+A mount with many writers never looked like one writer that waits for each acknowledgement. So the client now marks such writes, and they close their batch, and a rename's second one, ahead of
+the beat. Three in each gap may. In the simulation, at an 8 ms beat, a put then takes 2.4 ms in place of 6.4, and 200 of them in 200 ms make 111 batches.

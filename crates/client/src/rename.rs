@@ -444,7 +444,7 @@ impl Session {
         if drafts.len() > 1 {
             self.port().drain(self.0.timeout).await?;
         }
-        Ok(self.queue_now(drafts, timeout))
+        Ok(self.awaited().queue_now(drafts, timeout))
     }
 }
 

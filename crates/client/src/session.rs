@@ -44,7 +44,14 @@ impl Default for Options {
 ///
 /// It moves to another node of its site by itself when its home node fails.
 #[derive(Clone)]
-pub struct Session(pub(crate) Arc<Inner>, pub(crate) Option<Series>);
+pub struct Session(pub(crate) Arc<Inner>, pub(crate) Manner);
+
+/// How the writes through one handle are sent.
+#[derive(Clone, Default)]
+pub(crate) struct Manner {
+    pub series: Option<Series>,
+    pub is_awaited: bool,
+}
 
 pub(crate) struct Inner {
     pub port: Arc<Port>,
@@ -132,7 +139,7 @@ impl Session {
                 container,
                 snapshot: OnceLock::new(),
             }),
-            None,
+            Manner::default(),
         );
         Ok((port, async move { port::outcome(opening.await).map(|_| session) }))
     }
@@ -178,12 +185,18 @@ impl Session {
     /// The same session, for writes that are started in order without waiting for each. Once one of them is
     /// refused, so are all later ones through this handle and its clones. What is stored is then a prefix.
     pub fn in_order(&self) -> Self {
-        Self(self.0.clone(), Some(Series::default()))
+        Self(self.0.clone(), Manner { series: Some(Series::default()), ..self.1 })
+    }
+
+    /// The same session, for writes that a program waits for. A busy node does not hold them back to gather others.
+    /// [`Self::put`] and the other calls that return on one acknowledgement do this by themselves.
+    pub fn awaited(&self) -> Self {
+        Self(self.0.clone(), Manner { is_awaited: true, ..self.1.clone() })
     }
 
     /// Why the first write through a handle from [`Self::in_order`] was refused.
     pub fn refusal(&self) -> Option<Error> {
-        self.1.as_ref()?.refusal().cloned()
+        self.1.series.as_ref()?.refusal().cloned()
     }
 
     /// Whether it can do no more. A new one can carry on from its [`Self::bequest`].

@@ -368,7 +368,11 @@ impl Session {
         timeout: std::time::Duration,
     ) -> Pending {
         let (waiter, awaited) = oneshot::channel();
-        let drafts = drafts.into_iter().map(|draft| Draft { series: self.1.clone(), ..draft });
+        let drafts = drafts.into_iter().map(|draft| Draft {
+            series: self.1.series.clone(),
+            is_awaited: self.1.is_awaited,
+            ..draft
+        });
         let key = self.port().act(|machine, now| {
             machine.write(now, drafts, now.saturating_add(timeout), waiter);
             machine.last_key()
@@ -456,7 +460,7 @@ impl Session {
         source: impl AsyncRead,
     ) -> Result<u64> {
         draft(&path, write.clone().change(Vec::new()), None)?;
-        let mut upload = self.upload();
+        let mut upload = self.awaited().upload();
         let total = upload.write_from(source).await?;
         upload.commit(path, write).await?.await.map(|()| total)
     }
@@ -466,7 +470,7 @@ impl Session {
     }
 
     pub async fn put_with(&self, path: impl AsRef<[u8]>, data: impl Into<Bytes>, attrs: Attrs) -> Result<()> {
-        self.start(path, Write::Put(attrs), data).await?.await
+        self.awaited().start(path, Write::Put(attrs), data).await?.await
     }
 
     /// Puts the files in order, pipelined, and returns when all are acknowledged.
@@ -489,16 +493,16 @@ impl Session {
     }
 
     pub async fn append(&self, path: impl AsRef<[u8]>, data: impl Into<Bytes>) -> Result<()> {
-        self.start(path, Write::Append, data).await?.await
+        self.awaited().start(path, Write::Append, data).await?.await
     }
 
     pub async fn write_at(&self, path: impl AsRef<[u8]>, offset: u64, data: impl Into<Bytes>) -> Result<()> {
-        self.start(path, Write::At(offset), data).await?.await
+        self.awaited().start(path, Write::At(offset), data).await?.await
     }
 
     pub async fn truncate(&self, path: impl AsRef<[u8]>, size: u64) -> Result<()> {
         let path = Path::file(path)?;
-        match self.start_change(&path, Change::Truncate { size }).await?.await {
+        match self.awaited().start_change(&path, Change::Truncate { size }).await?.await {
             // It might have made a file. Emptying one that exists always works.
             Err(error @ Error::OverQuota(_)) if size == 0 => {
                 let found = self.latest().stat_many([&path]).await?.pop().flatten();
@@ -511,7 +515,7 @@ impl Session {
 
     /// Deletes the file or empty-directory record at `path`, if there is one, and nothing below it.
     pub async fn delete(&self, path: impl AsRef<[u8]>) -> Result<()> {
-        self.start_change(path, Change::Delete).await?.await
+        self.awaited().start_change(path, Change::Delete).await?.await
     }
 
     /// Makes a directory that exists even while it is empty.
@@ -531,6 +535,6 @@ impl Session {
         mtime: Option<i64>,
         meta: BTreeMap<String, Option<String>>,
     ) -> Result<()> {
-        self.start_change(path, Change::SetAttrs { mode, mtime, meta }).await?.await
+        self.awaited().start_change(path, Change::SetAttrs { mode, mtime, meta }).await?.await
     }
 }

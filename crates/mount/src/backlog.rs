@@ -205,6 +205,11 @@ impl Backlog {
         self.hurried = self.hurried.max(seq);
     }
 
+    /// Whether someone waits for the operations up to this one, and for no later one.
+    pub fn is_awaited(&self, seq: Seq) -> bool {
+        seq == self.hurried
+    }
+
     pub fn next(&mut self, now: Instant) -> Next {
         let Some(op) = self.ops.front() else { return Next::Idle };
         let may_grow = op.seq == self.last && op.seq > self.hurried && op.edit.len() < limits::BLOCK;

@@ -16,7 +16,7 @@ const STEADY: u32 = 8;
 const OVERLAP_LASTS: Duration = Duration::from_millis(200);
 /// More than this for one batch may be all that its socket holds.
 const MOST_BYTES: usize = 256 << 10;
-/// How long a connection is read at once after such a flood, or after a call, which waits for no batch.
+/// How long a connection is read at once after such a flood, or after a call or an awaited write, which wait for no batch.
 const PROMPT_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -106,6 +106,7 @@ impl<'a> Source<'a> {
 
     pub fn request(&mut self, now: Instant, request: &Request) {
         match (request, self.gathering.gap()) {
+            (Request::Write(op), _) if op.is_awaited => self.habit.hurry(now),
             (Request::Write(op), Some(gap)) => self.habit.wrote(now, gap, op.seq, op.stored_len()),
             (Request::Call { .. }, _) => self.habit.hurry(now),
             _ => {}

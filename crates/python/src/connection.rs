@@ -133,7 +133,7 @@ impl Connection {
 
     fn write(&self, py: Python<'_>, path: &[u8], how: Option<How>, data: &[u8]) -> PyResult<()> {
         let session = self.0.get(py)?;
-        block(py, async { start(session, path, write(how), data).await?.await })
+        block(py, async { start(&session.awaited(), path, write(how), data).await?.await })
     }
 
     /// Each file is queued as soon as the iterator gives it, so a slow producer delays none.
@@ -256,7 +256,7 @@ impl Connection {
                 Some(_) => session.set_attrs(&place.path, mode, None, BTreeMap::new()).await,
                 None => {
                     let attrs = Attrs { kind: Kind::Directory, mode, ..Attrs::default() };
-                    session.start(&place.path, Write::Put(attrs), Bytes::new()).await?.await
+                    session.awaited().start(&place.path, Write::Put(attrs), Bytes::new()).await?.await
                 }
             }
         })

@@ -129,7 +129,7 @@ impl Contents {
         self.buffer = limits::BLOCK;
         let tail = std::mem::replace(&mut self.tail, Vec::with_capacity(self.buffer));
         self.sent += tail.len() as u64;
-        let mut upload = self.upload.take().unwrap_or_else(|| self.session.upload());
+        let mut upload = self.upload.take().unwrap_or_else(|| self.session.awaited().upload());
         let sending = async move {
             let sent = upload.write(tail.into()).await;
             (upload, sent)
@@ -222,7 +222,7 @@ impl Contents {
     /// Any other starts afresh.
     pub async fn assemble(&mut self) -> Result<(), Error> {
         if self.sent == 0 {
-            self.upload = Some(self.session.upload());
+            self.upload = Some(self.session.awaited().upload());
         } else if let Some(outcome) = &self.assembled {
             return outcome.clone();
         }

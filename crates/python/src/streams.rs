@@ -114,7 +114,7 @@ impl Upload {
     fn commit(&self, py: Python<'_>, data: &[u8]) -> PyResult<()> {
         let target = self.target(py)?;
         block(py, async {
-            let mut upload = target.session.upload();
+            let mut upload = target.session.awaited().upload();
             feed(&mut upload, data).await?;
             target.commit(&mut upload, target.occupant).await
         })

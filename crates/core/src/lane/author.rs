@@ -315,7 +315,11 @@ impl Author {
             chunk.part = if op.more { Part::More } else { Part::Last };
         }
         log.mid_change = op.more;
-        let urgency = if log.eager { Urgency::Eager } else { Urgency::None };
+        let urgency = match (log.eager, op.is_awaited) {
+            (true, _) => Urgency::Eager,
+            (false, true) => Urgency::Awaited,
+            (false, false) => Urgency::None,
+        };
         chunk.ack.urgency = chunk.ack.urgency.max(urgency);
         self.closing.urge(urgency);
         if self.data.len() + self.index_bytes >= FULL {

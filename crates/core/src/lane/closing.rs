@@ -9,7 +9,7 @@ use crate::state::pace::Pacer;
 
 /// So many batches may be unsealed, so that one slow seal does not hold up the next.
 const IN_FLIGHT: usize = 6;
-/// Awaited writes may close a batch ahead of the beat this often, and more often for a moment.
+/// Awaited writes may close three batches ahead of each beat, but one in this time at most. For a moment they may close more.
 const EARLY_EVERY: Duration = ms(1);
 
 /// Who waits for the open batch.
@@ -17,6 +17,8 @@ const EARLY_EVERY: Duration = ms(1);
 pub enum Urgency {
     #[default]
     None,
+    /// A program does.
+    Awaited,
     /// A writer that sends its next operation as soon as this one is acknowledged.
     Eager,
 }
@@ -55,7 +57,7 @@ impl Closing {
     pub fn due(&self, gap: Duration, in_flight: Option<InFlight>) -> Option<Now> {
         let wanted = match self.urgency {
             Urgency::Eager if in_flight.is_none() => Now::ZERO,
-            Urgency::Eager => self.beat.min(self.early.next()),
+            Urgency::Eager | Urgency::Awaited => self.beat.min(self.early.next()),
             Urgency::None => self.beat,
         };
         match in_flight {
@@ -67,7 +69,7 @@ impl Closing {
     pub fn closed(&mut self, now: Now, gap: Duration) {
         if std::mem::take(&mut self.urgency) != Urgency::None && (self.early.next()..self.beat).contains(&now)
         {
-            self.early.book(now, EARLY_EVERY.max(gap / 4));
+            self.early.book(now, EARLY_EVERY.max(gap / 3));
         }
         self.beat = next_batch(now, gap);
     }

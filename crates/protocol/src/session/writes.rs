@@ -24,6 +24,8 @@ pub struct Draft {
     pub vouchers: Vec<Voucher>,
     /// See [`Op::staged_before`].
     pub staged_before: u64,
+    /// See [`Op::is_awaited`].
+    pub is_awaited: bool,
     pub series: Option<Series>,
 }
 
@@ -73,6 +75,7 @@ impl<W> Session<W> {
         }
         while let Some(draft) = drafts.next() {
             let Draft { vouchers, lease, snapshot, edits, payload, part, staged_before, .. } = draft;
+            let is_awaited = draft.is_awaited && !edits.is_empty() && drafts.peek().is_none();
             // A loss can take the put that a later part belongs to.
             let tie = |Edit { path, change }| match change {
                 Change::WriteAt { .. } | Change::SetAttrs { .. } => {
@@ -100,6 +103,7 @@ impl<W> Session<W> {
                     follows_unchecked: false,
                     locks: locks.clone(),
                     staged_before,
+                    is_awaited,
                 },
                 series.clone(),
             );

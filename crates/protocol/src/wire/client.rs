@@ -96,6 +96,8 @@ pub struct Op {
     pub locks: Vec<Grant>,
     /// The bytes that the same write has staged before this block. Its commit is held to the quota whatever this says.
     pub staged_before: u64,
+    /// A program waits for its acknowledgement, so its batch should not wait for other writes.
+    pub is_awaited: bool,
 }
 
 impl Op {

@@ -190,6 +190,8 @@ impl Volume {
         };
         let Op { seq, path, witness, edit, born, twins, .. } = op;
         let session = if matches!(witness, Witness::Nobody) { &self.session } else { series };
+        let awaited = self.state.lock().writes.backlog.is_awaited(seq).then(|| session.awaited());
+        let session = awaited.as_ref().unwrap_or(session);
         let target = Target { path: path.clone(), born, twins };
         let mut sent = Sent { seq, target, witness, len: edit.len(), pending: None };
         if let Some(code) = stopped {

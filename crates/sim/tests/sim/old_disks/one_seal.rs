@@ -121,3 +121,32 @@ fn a_slow_partner_gets_no_standing_queue() {
         assert!(mean < sync * 5, "a write waits {mean:?}");
     });
 }
+
+#[test]
+fn awaited_writes_pass_the_beat_within_a_budget() {
+    case(&[THREE], async |sim| {
+        let [mut client] = writers(sim).await;
+        sim.world().report_strain(HOME, 0.75);
+        sim.sleep(ms(100)).await;
+        // The mean wait, and the number of batches.
+        let put_every = async |client: &Client, gap: Duration| {
+            let before = batches(sim, HOME).len();
+            let wait = async |file: u32| {
+                sim.sleep(gap * file).await;
+                let began = sim.now();
+                let put = client.start(&format!("f{file}"), Effect::Put("bytes".into())).await.unwrap();
+                put.acknowledged().await.unwrap();
+                sim.now() - began
+            };
+            let waits = futures::future::join_all((0..200).map(wait)).await;
+            (waits.iter().sum::<Duration>() / 200, batches(sim, HOME).len() - before)
+        };
+        let (plain, _) = put_every(&client, ms(5)).await;
+        client.session = client.session.awaited();
+        let (awaited, _) = put_every(&client, ms(5)).await;
+        assert!(awaited + ms(2) < plain, "{awaited:?} against {plain:?}");
+        sim.sleep(ms(100)).await;
+        let (_, made) = put_every(&client, ms(1)).await;
+        assert!(made <= 4 * 200 / 8 + 12, "{made} batches");
+    });
+}
