@@ -2,7 +2,8 @@
 //!
 //! Two rules decide whether an answer may be repeated. For the promises, its view must have had all
 //! that the session has seen since (see [`Horizon`]). For freshness, it must be very young, or a watch
-//! must show that nobody else has written to the container since it was given.
+//! must show that nobody else has written to the container since it was given. With read leases, the [`Watched`] directories
+//! replace both rules.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -17,11 +18,12 @@ use rustc_hash::FxHashMap;
 use crate::backlog::{Edit, Seq};
 use crate::dir_times::{DirTime, clock};
 use crate::predict::{Prediction, is_same_file, predict, stamp};
+use crate::watched::Watched;
 
 /// How long an answer lasts while others write to the container.
 const BRIEFLY: Duration = Duration::from_millis(5);
 /// How long the watch may be silent before it no longer counts.
-const WATCH_SILENCE: Duration = Duration::from_millis(600);
+pub const WATCH_SILENCE: Duration = Duration::from_millis(600);
 /// The cache starts afresh when it has taken this many entries.
 const ENTRIES: usize = 500_000;
 
@@ -63,6 +65,8 @@ struct Entry {
     stat: Option<Stat>,
     /// `None` if the stat is only a guess.
     asked: Option<Asked>,
+    /// When the answer came, if the watch will report all that outdates it.
+    learned: Option<Instant>,
     /// The mount's last operation on the path, and those that are yet to give it its mtime and lineage.
     written: Seq,
     mtime_from: Seq,
@@ -77,6 +81,9 @@ struct Dir {
     entries: BTreeMap<Box<[u8]>, Entry>,
     /// The listing by which a name without an entry is absent.
     listed: Option<Asked>,
+    /// As in an entry, for that and for `timed`.
+    learned: Option<Instant>,
+    learned_time: Option<Instant>,
     written: Seq,
     /// A listing has had the mount's operations up to here, and the entries have forgotten them.
     settled: Seq,
@@ -97,12 +104,30 @@ pub struct Cache {
     taken: usize,
     own: Option<SessionId>,
     pub trust: Trust,
+    pub watched: Watched,
 }
 
 /// The parent's path and the last component.
 pub fn split(path: &Path) -> (&[u8], &[u8]) {
     let path = path.as_bytes();
     path.iter().rposition(|&byte| byte == b'/').map_or((&[], path), |at| (&path[..at], &path[at + 1..]))
+}
+
+pub fn parent_in(path: &[u8]) -> &[u8] {
+    plait_model::path::ancestors(path).next().unwrap_or_default()
+}
+
+/// Whether `stat` is `known`, which may be the mount's prediction.
+pub fn agrees(known: &Stat, stat: &Stat) -> bool {
+    let Stat { lineage: Lineage { digest, writes, .. }, ties: Ties { history, .. }, .. } =
+        *if known.lineage.digest == 0 { stat } else { known };
+    let mut known = Stat { lineage: Lineage { digest, writes, ..known.lineage }, ..known.clone() };
+    known.ties.history = history;
+    *stat == known
+}
+
+fn place_of(stat: Option<&Stat>) -> Option<&[u8]> {
+    stat.filter(|stat| stat.is_dir()).map(|dir| dir.path.as_bytes())
 }
 
 pub fn parent_of(path: &Path) -> Path {
@@ -127,27 +152,84 @@ impl Cache {
         let (dir, name) = split(path);
         self.taken += usize::from(self.entry(path).is_none());
         let dir = self.dir(dir);
-        dir.entries.entry(name.into()).or_insert(Entry { asked: dir.listed, ..Entry::default() })
+        dir.entries.entry(name.into()).or_insert(Entry {
+            asked: dir.listed,
+            learned: dir.learned,
+            ..Entry::default()
+        })
+    }
+
+    fn covers(&self, dir: &[u8], place: Option<&[u8]>, answer: Option<(Asked, Instant)>, now: Asked) -> bool {
+        answer
+            .is_some_and(|it| Some(it.0.at) > self.trust.cleared && self.watched.covers(dir, place, it, now))
+    }
+
+    /// What it has of the name, however old, with the question and the answer's time.
+    fn answer(&self, path: &Path) -> Option<(Option<&Stat>, Asked, Option<Instant>)> {
+        let (dir, name) = split(path);
+        let dir = self.dirs.get(dir)?;
+        match dir.entries.get(name) {
+            Some(entry) => Some((entry.stat.as_ref(), entry.asked?, entry.learned)),
+            None => Some((None, dir.listed?, dir.learned)),
+        }
+    }
+
+    pub fn known(&self, path: &Path) -> Option<Option<&Stat>> {
+        self.answer(path).map(|(stat, ..)| stat)
+    }
+
+    /// Whether the watch will report the end of a directory that has a record here.
+    pub fn has_explicit_dir(&self, path: &Path) -> bool {
+        let now = Asked { at: Instant::now(), horizon: Horizon::default(), acknowledged: 0 };
+        matches!(self.covered(path, now), Some((Some(stat), _)) if stat.is_dir() && stat.last.is_some())
+    }
+
+    /// What is at the path and when that was asked, if the watch vouches for it.
+    pub fn covered(&self, path: &Path, now: Asked) -> Option<(Option<&Stat>, Instant)> {
+        let (stat, asked, learned) = self.answer(path)?;
+        self.covers(split(path).0, place_of(stat), Some(asked).zip(learned), now).then_some((stat, asked.at))
+    }
+
+    /// Whether what was found out about the path `then` still holds.
+    pub fn holds(&self, path: &Path, then: Option<Asked>, now: Asked) -> bool {
+        self.trust.allows(then, now)
+            || self.covered(path, now).zip(then).is_some_and(|((_, at), then)| at <= then.at)
     }
 
     /// The outer `None` if the site must be asked.
     pub fn stat(&self, path: &Path, now: Asked) -> Option<Option<Stat>> {
-        let (dir, name) = split(path);
-        let dir = self.dirs.get(dir)?;
-        let entry = dir.entries.get(name);
-        let asked = entry.map_or(dir.listed, |entry| entry.asked);
-        self.trust.allows(asked, now).then(|| entry.and_then(|entry| entry.stat.clone()))
+        let (stat, asked, _) = self.answer(path)?;
+        self.holds(path, Some(asked), now).then(|| stat.cloned())
     }
 
-    pub fn is_listed(&self, dir: &Path, now: Asked) -> bool {
-        self.dirs.get(dir.as_bytes()).is_some_and(|dir| self.trust.allows(dir.listed, now))
+    pub fn is_listed(&self, path: &Path, now: Asked) -> bool {
+        self.dirs.get(path.as_bytes()).is_some_and(|dir| {
+            self.trust.allows(dir.listed, now)
+                || self.covers(path.as_bytes(), None, dir.listed.zip(dir.learned), now)
+        })
     }
 
-    pub fn children(&self, dir: &Path, now: Asked) -> Option<Vec<Stat>> {
-        let dir = self.dirs.get(dir.as_bytes())?;
-        let holds = |asked| self.trust.allows(asked, now);
-        (holds(dir.listed) && dir.entries.values().all(|entry| holds(entry.asked)))
+    pub fn children(&self, path: &Path, now: Asked) -> Option<Vec<Stat>> {
+        let dir = self.dirs.get(path.as_bytes())?;
+        // Most are from the listing itself.
+        let holds = |entry: &Entry| {
+            (entry.asked.map(|it| it.at), entry.learned) == (dir.listed.map(|it| it.at), dir.learned)
+                || self.trust.allows(entry.asked, now)
+                || self.covers(path.as_bytes(), None, entry.asked.zip(entry.learned), now)
+        };
+        (self.is_listed(path, now) && dir.entries.values().all(holds))
             .then(|| dir.entries.values().filter_map(|entry| entry.stat.clone()).collect())
+    }
+
+    /// Like [`Self::doubt`], but it takes no room for a name of which nothing is known.
+    pub fn outdate(&mut self, path: &Path) {
+        if self.answer(path).is_some() {
+            self.doubt(path);
+        }
+    }
+
+    pub fn outdate_time_above(&mut self, path: &Path) {
+        self.dirs.get_mut(split(path).0).into_iter().for_each(|dir| dir.timed = None);
     }
 
     /// The mount's last operation on `path`, if that may be unacknowledged.
@@ -160,9 +242,13 @@ impl Cache {
     }
 
     /// Counts a question about one name, and says whether to list its directory instead.
-    pub fn is_worth_listing(&mut self, dir: &Path, now: Instant) -> bool {
+    pub fn is_worth_listing(&mut self, dir: &Path, now: Asked) -> bool {
         const AFTER: u32 = 3;
-        if self.trust.quiet_since(now).is_none() {
+        let would_last = self.trust.quiet_since(now.at).is_some() || self.watched.is_calm(dir.as_bytes());
+        if !would_last
+            || (self.watched.run.is_some()
+                && self.is_listed(dir, Asked { horizon: Horizon { unchecked: 0, ..now.horizon }, ..now }))
+        {
             return false;
         }
         let questions = &mut self.dir(dir.as_bytes()).questions;
@@ -174,7 +260,11 @@ impl Cache {
     pub fn next_in_walk(&self, dir: &Path, now: Asked) -> Vec<Path> {
         const AHEAD: usize = 15;
         let (parent, name) = split(dir);
-        let Some(parent) = self.dirs.get(parent).filter(|_| self.trust.quiet_since(now.at).is_some()) else {
+        let Some(parent) = self
+            .dirs
+            .get(parent)
+            .filter(|_| self.trust.quiet_since(now.at).is_some() || self.watched.run.is_some())
+        else {
             return Vec::new();
         };
         let as_dir =
@@ -189,23 +279,26 @@ impl Cache {
     pub fn learn(&mut self, path: &Path, stat: Option<Stat>, asked: Asked) {
         self.make_room(asked.acknowledged);
         let settled = self.dir(split(path).0).settled;
+        let learned = self.watched.learn(split(path).0, place_of(stat.as_ref()), asked);
         let entry = self.entry_mut(path);
         if entry.written.max(settled) <= asked.acknowledged {
-            (entry.stat, entry.asked) = (stat, Some(asked));
+            (entry.stat, entry.asked, entry.learned) = (stat, Some(asked), learned);
         }
     }
 
     pub fn learn_children(&mut self, dir: &Path, children: &[Stat], asked: Asked) {
         self.make_room(asked.acknowledged);
         self.taken += children.len();
+        let learned = self.watched.learn(dir.as_bytes(), None, asked);
         let dir = self.dir(dir.as_bytes());
         if asked.acknowledged < dir.settled || Some(asked.at) < dir.renamed {
             return;
         }
         (dir.listed, dir.questions, dir.settled) = (Some(asked), 0, asked.acknowledged.min(dir.written));
+        dir.learned = learned;
         dir.entries.retain(|_, entry| entry.written > asked.acknowledged);
         for stat in children {
-            let entry = Entry { stat: Some(stat.clone()), asked: Some(asked), ..Entry::default() };
+            let entry = Entry { stat: Some(stat.clone()), asked: Some(asked), learned, ..Entry::default() };
             dir.entries.entry(split(&stat.path).1.into()).or_insert(entry);
         }
     }
@@ -230,7 +323,7 @@ impl Cache {
         }
         if was_absent && is_dir {
             let dir = self.dir(path.as_bytes());
-            dir.listed = asked;
+            (dir.listed, dir.learned) = (asked, None);
         }
     }
 
@@ -259,16 +352,23 @@ impl Cache {
     }
 
     /// Whether the site need not be asked for a directory's time.
-    pub fn knows_entry_time(&self, dir: &Path, now: Asked) -> bool {
-        self.dirs.get(dir.as_bytes()).is_some_and(|dir| {
+    pub fn knows_entry_time(&self, path: &Path, now: Asked) -> bool {
+        self.dirs.get(path.as_bytes()).is_some_and(|dir| {
             let is_better_now = !dir.is_timed_whole && dir.written <= now.acknowledged;
-            self.trust.allows(dir.timed, now) && !is_better_now
+            (self.trust.allows(dir.timed, now) || self.covers_entry_time(path, now)) && !is_better_now
         })
+    }
+
+    pub fn covers_entry_time(&self, dir: &Path, now: Asked) -> bool {
+        let answer = self.dirs.get(dir.as_bytes()).and_then(|dir| dir.timed.zip(dir.learned_time));
+        self.covers(dir.as_bytes(), None, answer, now)
     }
 
     pub fn learn_entry_time(&mut self, stat: &Stat, entries: Entries, asked: Asked) {
         self.make_room(asked.acknowledged);
+        let learned = self.watched.learn(stat.path.as_bytes(), None, asked);
         let dir = self.dir(stat.path.as_bytes());
+        dir.learned_time = learned;
         let is_current = Some(asked.at) > dir.renamed;
         let is_whole = dir.written <= asked.acknowledged && is_current;
         dir.time.learn(stat, entries, is_whole, clock());
@@ -346,15 +446,8 @@ impl Cache {
             return known.is_none() && entry.is_some_and(|entry| entry.is_own);
         };
         // Another's write may lie below the mount's last.
-        let agrees = |known: &Stat| {
-            let Stat { lineage: Lineage { digest, writes, .. }, ties: Ties { history, .. }, .. } =
-                *if known.lineage.digest == 0 { stat } else { known };
-            let mut known = Stat { lineage: Lineage { digest, writes, ..known.lineage }, ..known.clone() };
-            known.ties.history = history;
-            *stat == known
-        };
         stat.last.map(|last| last.session) == self.own
-            && known.is_none_or(|known| known.last > stat.last || agrees(known))
+            && known.is_none_or(|known| known.last > stat.last || agrees(known, stat))
     }
 
     /// Forgets all but which operations are unacknowledged.

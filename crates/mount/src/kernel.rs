@@ -18,9 +18,9 @@ use crate::handles::Handles;
 use crate::interrupts::Interrupts;
 use crate::lease::Lease;
 use crate::owners;
-use crate::replies::{self, Answer, Attributes};
+use crate::replies::{Answer, Attributes};
 use crate::retries::Retries;
-use crate::volume::{Changes, Node, OpenDir, OpenFile, Target, User, Volume, awaited_by};
+use crate::volume::{Changes, Keep, Node, OpenDir, OpenFile, Target, User, Volume, awaited_by};
 use crate::writes::{self, Meaning, Place};
 
 /// How many write-backs of pages the kernel sends at a time.
@@ -45,7 +45,13 @@ macro_rules! serve_now {
         let ($volume, lease, attrs) = ($kernel.volume.clone(), $kernel.lease.clone(), $kernel.attrs.clone());
         $(let $name = $name.to_owned();)*
         let (retries, thread) = ($kernel.retries.clone(), $request.pid());
-        $kernel.calls.run($request, async move { $work }, move |result| {
+        let (shower, work) = ($volume.clone(), async move { $work });
+        let work = async move {
+            let result = work.await;
+            shower.drop_older().await;
+            result
+        };
+        $kernel.calls.run($request, work, move |result| {
             if matches!(result, Err(Errno::ESTALE)) {
                 retries.expect(thread);
             }
@@ -110,7 +116,7 @@ impl Kernel {
     }
 
     /// Serves a request that may wait for longer than the time-out, and that a signal ends.
-    fn wait<T, F: Future<Output = crate::errors::Result<T>> + Send + 'static>(
+    fn wait<T: Send, F: Future<Output = crate::errors::Result<T>> + Send + 'static>(
         &self,
         request: &Request,
         reply: impl Answer<T> + Send + 'static,
@@ -122,6 +128,7 @@ impl Kernel {
         self.calls.runtime.spawn(async move {
             volume.await_append(thread).await;
             let result = work.await;
+            volume.drop_older().await;
             lease.pass_on(None);
             reply.answer(result, &attrs);
         });
@@ -176,7 +183,13 @@ impl Filesystem for Kernel {
             InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS,
             !self.volume.session.is_snapshot(),
         );
-        let wanted = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP | InitFlags::FUSE_HANDLE_KILLPRIV_V2;
+        let mut wanted = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
+            | InitFlags::FUSE_HANDLE_KILLPRIV_V2
+            | InitFlags::FUSE_DO_READDIRPLUS
+            | InitFlags::FUSE_READDIRPLUS_AUTO;
+        wanted.set(InitFlags::FUSE_CACHE_SYMLINKS, self.volume.session.is_snapshot());
+        self.volume.state.lock().kept.is_possible =
+            config.capabilities().contains(InitFlags::FUSE_HAS_EXPIRE_ONLY);
         _ = config.set_max_background(IN_BACKGROUND);
         if !self.volume.session.is_snapshot() {
             // See `volume::files::page_reads`.
@@ -250,21 +263,41 @@ impl Filesystem for Kernel {
             (self.retries.of(request.pid()), self.syscalls.clone(), request.pid());
         let find = async move {
             volume.await_append(thread).await;
-            let Some(retry) = retry else {
-                let found = volume.showing(volume.lookup(parent.0, &name, || syscalls.creates(thread))).await;
-                if matches!(found, Err(Errno::ENOENT)) {
-                    volume.note_missing(parent.0, &name, || syscalls.unlinks(thread));
+            let leased = if retry.is_none() { volume.lookup_leased(parent.0, &name) } else { None };
+            let (node, keep, is_at_rest) = match leased {
+                Some((node, keep)) => {
+                    let is_at_rest = node.as_ref().is_some_and(|node| volume.is_closed_file(node));
+                    volume.showing(async { (node, keep, is_at_rest) }).await
                 }
-                return found;
+                None => {
+                    let find = async {
+                        let Some(retry) = retry else {
+                            return volume.lookup(parent.0, &name, || syscalls.creates(thread)).await;
+                        };
+                        let (node, kept) = volume.lookup_and_keep(parent.0, &name).await?;
+                        *retry.lock() = kept;
+                        Ok((node, false))
+                    };
+                    let found = volume.showing(Box::pin(find)).await;
+                    volume.drop_older().await;
+                    let (node, is_at_rest) =
+                        if matches!(found, Err(Errno::ENOENT)) { None } else { Some(found?) }.unzip();
+                    let keep = volume.keep_found(parent.0, &name, node.as_ref());
+                    (node, keep, is_at_rest == Some(true))
+                }
             };
-            let (node, kept) = volume.showing(volume.lookup_and_keep(parent.0, &name)).await?;
-            *retry.lock() = kept;
-            Ok((node, false))
+            if node.is_none() {
+                volume.note_missing(parent.0, &name, || syscalls.unlinks(thread));
+            }
+            Ok((node, keep, is_at_rest && can_revoke && keep.attributes.is_zero()))
         };
         self.calls.run(request, find, move |found| {
-            let at_rest = found.as_ref().ok().filter(|(_, is_at_rest)| *is_at_rest && can_revoke);
-            let keep = lease.pass_on(at_rest.map(|(node, _)| (INodeNo(node.ino), since)));
-            reply.answer(found.map(|(node, _)| (node, keep)), &attrs);
+            let at_rest =
+                found.as_ref().ok().and_then(|(node, _, is_at_rest)| node.as_ref().filter(|_| *is_at_rest));
+            let briefly = lease.pass_on(at_rest.map(|node| (INodeNo(node.ino), since)));
+            let found = found
+                .map(|(node, keep, _)| (node, Keep { attributes: keep.attributes.max(briefly), ..keep }));
+            reply.answer(found, &attrs);
         });
     }
 
@@ -280,7 +313,7 @@ impl Filesystem for Kernel {
             self.volume.end_append(ino.0);
         }
         let (volume, lease, attrs) = (self.volume.clone(), self.lease.clone(), self.attrs.clone());
-        let news = volume.is_read_from_pages(ino.0).then(|| volume.session.horizon().news);
+
         let (retries, thread) = (self.retries.clone(), request.pid());
         self.calls.run(
             request,
@@ -291,15 +324,19 @@ impl Filesystem for Kernel {
                     volume.count_holes(&node).await;
                     Ok(node)
                 };
-                volume.showing(describe).await
+                let found = volume.showing(describe).await;
+                volume.drop_older().await;
+                found.map(|node| {
+                    let keep = volume.keep_attributes(&node).unwrap_or_default();
+                    (node, keep)
+                })
             },
             move |found| {
                 if matches!(found, Err(Errno::ESTALE)) {
                     retries.expect(thread);
                 }
                 lease.pass_on(None);
-                let keep = news.map_or(Duration::ZERO, |news| lease.for_reads(ino, news));
-                reply.answer(found.map(|node| (node, keep)), &attrs);
+                reply.answer(found, &attrs);
             },
         );
     }
@@ -317,6 +354,7 @@ impl Filesystem for Kernel {
         let mut changes = Changes { size: set.size, mode, mtime: set.mtime, ..Changes::default() };
         let truncated = fh.filter(|_| set.size.is_some()).map(|fh| self.files.get(fh));
         self.volume.end_append(ino.0);
+        self.volume.note_used(ino.0);
         if set.size.is_some() {
             self.volume.begin_resizing(ino.0);
         }
@@ -326,7 +364,9 @@ impl Filesystem for Kernel {
             if let Some(file) = truncated.transpose()? {
                 (changes.is_write, changes.takeovers) = (true, file.check_truncation().await?);
             }
-            volume.setattr(ino.0, changes).await
+            let node = volume.setattr(ino.0, changes).await?;
+            volume.outwait_access(&node.stat).await;
+            Ok(node)
         });
     }
 
@@ -359,6 +399,7 @@ impl Filesystem for Kernel {
         };
         change!(self, request, reply, |volume, name| {
             let node = volume.make(parent.0, &name, kind, mode.bits(), Vec::new()).await?;
+            volume.note_replaced(parent.0, &name);
             volume.give_to(User { uid, gid }, node, false).await
         });
     }
@@ -376,6 +417,7 @@ impl Filesystem for Kernel {
     ) {
         change!(self, request, reply, |volume, name| {
             let node = volume.make(parent.0, &name, Kind::Directory, mode.bits(), Vec::new()).await?;
+            volume.note_replaced(parent.0, &name);
             volume.give_to(User { uid, gid }, node, false).await
         });
     }
@@ -394,17 +436,22 @@ impl Filesystem for Kernel {
         change!(self, request, reply, |volume, name, target| {
             let node =
                 volume.make(parent.0, &name, Kind::Symlink, Kind::Symlink.default_mode(), target).await?;
+            volume.note_replaced(parent.0, &name);
             volume.give_to(User { uid, gid }, node, false).await
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         self.end_append_at(parent, name);
-        change!(self, request, reply, |volume, name| volume.unlink(parent.0, &name).await);
+        change!(self, request, reply, |volume, name| {
+            volume.unlink(parent.0, &name).await.map(|()| volume.note_replaced(parent.0, &name))
+        });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        change!(self, request, reply, |volume, name| volume.rmdir(parent.0, &name).await);
+        change!(self, request, reply, |volume, name| {
+            volume.rmdir(parent.0, &name).await.map(|()| volume.note_replaced(parent.0, &name))
+        });
     }
 
     fn rename(
@@ -421,7 +468,8 @@ impl Filesystem for Kernel {
         self.end_append_at(parent, name);
         self.end_append_at(new_parent, new_name);
         change!(self, request, reply, |volume, name, new_name| {
-            volume.rename((parent.0, &name), (new_parent.0, &new_name), flags).await
+            let (from, to) = ((parent.0, &*name), (new_parent.0, &*new_name));
+            volume.moving(from, to, volume.clone().rename(from, to, flags)).await
         });
     }
 
@@ -447,8 +495,9 @@ impl Filesystem for Kernel {
         change!(self, request, reply, |volume, name| {
             let (node, file) =
                 volume.clone().create(parent.0, &name, mode.bits(), open_flags(flags), is_last_try).await?;
+            volume.note_replaced(parent.0, &name);
             let node = volume.give_to(User { uid, gid }, node, true).await?;
-            Ok((node, replies::file_flags(&file), files.add(file)))
+            Ok((node, FopenFlags::FOPEN_DIRECT_IO, files.add(file)))
         });
     }
 
@@ -458,7 +507,9 @@ impl Filesystem for Kernel {
                 FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
             return reply.opened(handle, flags);
         }
-        self.lease.revoke(ino);
+        if !self.volume.note_used(ino.0) || open_flags(flags).intersects(OFlags::RWMODE | OFlags::TRUNC) {
+            self.lease.revoke(ino);
+        }
         let (files, retry) = (self.files.clone(), self.retries.end(request.pid()));
         let kept = retry.and_then(|retry| retry.lock().take()).filter(|kept| kept.ino == ino.0);
         // The kernel does not say where a `read` of its pages ends, so only a snapshot's are sure to be of one view.
@@ -469,12 +520,10 @@ impl Filesystem for Kernel {
             if open_flags(flags).contains(OFlags::TRUNC) {
                 volume.write_back_mappings(None).await;
             }
-            let mut file = volume.open(ino.0, open_flags(flags), kept.is_some()).await?;
-            if may_cache {
-                file.choose_caching().await?;
-            }
+            let file = volume.open(ino.0, open_flags(flags), kept.is_some()).await?;
             file.tell_end().await;
-            Ok((replies::file_flags(&file), files.add(file)))
+            let cached = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+            Ok((if may_cache { cached } else { FopenFlags::FOPEN_DIRECT_IO }, files.add(file)))
         });
     }
 
@@ -632,17 +681,19 @@ impl Filesystem for Kernel {
         for kind in [LockKind::File, LockKind::Bytes] {
             drop(self.volume.unlock((kind, ino.0), move |it| it.handle == fh.0, Span::whole(false)));
         }
-        self.lease.end_reads(ino);
+
         self.files.remove(fh);
         reply.ok();
     }
 
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.retries.end(request.pid());
-        let dirs = self.dirs.clone();
-        serve!(self, request, reply, |volume| {
-            Ok((FopenFlags::empty(), dirs.add(volume.opendir(ino.0).await?.into())))
-        });
+        let (dirs, mut flags) = (self.dirs.clone(), FopenFlags::empty());
+        flags.set(
+            FopenFlags::FOPEN_CACHE_DIR | FopenFlags::FOPEN_KEEP_CACHE,
+            self.volume.session.is_snapshot(),
+        );
+        serve!(self, request, reply, |volume| Ok((flags, dirs.add(volume.opendir(ino.0).await?.into()))));
     }
 
     fn readdir(&self, request: &Request, ino: INodeNo, fh: FileHandle, offset: u64, reply: ReplyDirectory) {
@@ -651,6 +702,22 @@ impl Filesystem for Kernel {
             let mut dir = dir?.lock_owned().await;
             volume.readdir(ino.0, &mut dir, offset).await?;
             Ok((dir, offset))
+        });
+    }
+
+    fn readdirplus(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        fh: FileHandle,
+        offset: u64,
+        reply: ReplyDirectoryPlus,
+    ) {
+        let dir = self.dirs.get(fh);
+        show!(self, request, reply, |volume| {
+            let mut dir = dir?.lock_owned().await;
+            volume.readdir(ino.0, &mut dir, offset).await?;
+            Ok((ino.0, dir, offset))
         });
     }
 

@@ -1,11 +1,12 @@
 //! A container as a FUSE file system. One mount is one session.
 //!
-//! The kernel caches one file's
-//! attributes, until the next answer; and pages, until an answer shows something newer. Writes go through one queue, in the order in which they were made;
-//! reads go through a cache that follows the session's horizon. docs/mount.md has the semantics.
+//! The kernel keeps names, attributes and pages until an answer would show something newer. Writes go through one queue,
+//! in the order in which they were made; reads go through a cache that follows the session's horizon. docs/mount.md has
+//! the semantics.
 
 mod aliases;
 mod backlog;
+mod blocks;
 mod cache;
 mod caller;
 mod calls;
@@ -34,6 +35,7 @@ mod times;
 mod turns;
 mod version;
 mod volume;
+mod watched;
 mod writes;
 
 use std::io;
@@ -56,6 +58,10 @@ use crate::volume::{Closes, Volume};
 
 /// They only answer from memory or hand a request to the runtime.
 const KERNEL_THREADS: usize = 4;
+/// The kernel ends an unmounted file system sooner, unless a program is still inside.
+const ENDS_WITHIN: Duration = Duration::from_millis(100);
+/// By then the read leases have run out anyway.
+const GIVEN_BACK_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -81,6 +87,8 @@ pub struct Options {
     pub report_arrival: fn(Duration, u64),
     /// A file that another mount at the site has closed opens whole in this one, and the reverse.
     pub close_to_open: bool,
+    /// Hold leases on directories, under which the kernel keeps names and attributes.
+    pub read_leases: bool,
     pub read_only: bool,
     /// Let other users in, as far as the files' modes allow.
     pub allow_other: bool,
@@ -124,15 +132,22 @@ impl Mount {
 
         let streams = Streams::new(config.clone(), container.into(), waiting(timeout));
         let closes = (options.close_to_open && !session.is_snapshot()).then(|| Closes::new(timeout));
-        let volume = Arc::new(Volume::new(session, streams, !options.allow_other, closes));
+        let has_leases = options.read_leases && !session.is_snapshot();
+        let volume = Volume::new(session, streams, !options.allow_other, closes);
+        let volume = Arc::new(if has_leases { volume.with_leases() } else { volume });
         let mut tasks = JoinSet::new();
         tasks.spawn(volume.clone().pump());
         if !watcher.is_snapshot() {
             tasks.spawn(renewal::keep(volume.clone(), watcher.clone()));
         }
-        tasks.spawn(freshness::keep(volume.clone(), watcher));
+        if has_leases {
+            tasks.spawn(volume.clone().keep_watch(watcher));
+            tasks.spawn(volume.clone().keep_leases());
+        } else {
+            tasks.spawn(freshness::keep(volume.clone(), watcher));
+        }
 
-        let lease = Arc::new(Lease::new(volume.session.clone()));
+        let lease = Arc::new(Lease::default());
         let syscalls = Syscalls::new(matches!(place, Place::Descriptor(_)));
         let (kernel, config) =
             (Kernel::new(volume.clone(), lease.clone(), syscalls, timeout), fuse_config(container, &options));
@@ -182,7 +197,12 @@ impl Mount {
         let publish = async {
             self.volume.await_append(0).await;
             let refusal = self.volume.close().await;
-            session.unlock_all().await;
+            let leases = async {
+                let is_lazy = !self.ended.is_terminated()
+                    && tokio::time::timeout(ENDS_WITHIN, &mut self.ended).await.is_err();
+                _ = tokio::time::timeout(GIVEN_BACK_WITHIN, self.volume.give_leases_back(is_lazy)).await;
+            };
+            futures::join!(session.unlock_all(), leases);
             session.publish().await?;
             refusal.map_or(Ok(()), |refusal| Err(Error::Refused(refusal)))
         };

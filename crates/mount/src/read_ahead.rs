@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, TryFutureExt};
 
+use crate::blocks::{BLOCK, Blocks};
 use crate::errors::Result;
 use crate::streams::Streams;
 use crate::version::{SMALL, Version};
@@ -15,6 +16,9 @@ use crate::version::{SMALL, Version};
 /// The longest request, and how far a sequential reader's requests run ahead of it.
 const CHUNK: u64 = 1 << 20;
 const AHEAD: u64 = 32 << 20;
+
+/// So much of a run of sequential reads goes into the cache of blocks.
+const KEPT: u64 = 128 << 20;
 
 type Chunk = (Range<u64>, Shared<BoxFuture<'static, Result<Bytes>>>);
 
@@ -31,6 +35,7 @@ impl ReadAhead {
     pub fn read(
         &mut self,
         streams: &Arc<Streams>,
+        blocks: &Arc<Blocks>,
         version: Arc<Version>,
         range: Range<u64>,
     ) -> BoxFuture<'static, Result<Vec<Bytes>>> {
@@ -50,14 +55,28 @@ impl ReadAhead {
         self.chunks.retain(|(range, _)| covered && range.end + SMALL > start);
         self.run.end = end;
 
+        if self.chunks.is_empty()
+            && let Some(parts) = blocks.get(&version.stat, start..end)
+        {
+            return std::future::ready(Ok(parts)).boxed();
+        }
+
         let ahead = (2 * start.saturating_sub(self.run.start)).min(AHEAD);
-        let step = (ahead / 2).max(end - start).next_multiple_of(SMALL / 4).min(CHUNK);
-        let mut next = self.chunks.back().map_or(start, |(range, _)| range.end);
+        let step = (ahead / 2).max(end - start).next_multiple_of(BLOCK).min(CHUNK);
+        let mut next = self.chunks.back().map_or(start / BLOCK * BLOCK, |(range, _)| range.end);
         while next < size.min(end + ahead) {
             let range = next..size.min((next / step + 1) * step);
             next = range.end;
             let through = (ahead == AHEAD).then(|| streams.pick(range.start / step)).flatten();
-            let chunk = version.clone().read(range.clone(), through).boxed().shared();
+            let (blocks, file, offset) = (blocks.clone(), version.clone(), range.start);
+            // A long pass through a file would only push out what is used again.
+            let is_worth_keeping = offset.saturating_sub(self.run.start) < KEPT;
+            let keep = move |data: &Bytes| {
+                if is_worth_keeping {
+                    blocks.insert(&file.stat, offset, data)
+                }
+            };
+            let chunk = version.clone().read(range.clone(), through).inspect_ok(keep).boxed().shared();
             // The first poll sends the request.
             chunk.clone().now_or_never();
             self.chunks.push_back((range, chunk));

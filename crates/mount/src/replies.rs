@@ -1,8 +1,4 @@
 //! The volume's results as the kernel wants them, with what it may cache.
-//!
-//! It may keep no misses or names of files: it cannot drop those in step with the session's
-//! views. It may keep a directory's name, because every use of that reaches the volume, and attributes
-//! under the [`Lease`](crate::lease::Lease).
 
 use std::io::IoSlice;
 use std::sync::Arc;
@@ -10,19 +6,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::*;
-use plait_client::Kind;
-use plait_client::Span;
+use plait_client::{Kind, Span, Stat};
 
 use tokio::sync::OwnedMutexGuard;
 
 use crate::errors::Result;
 use crate::times::system_time;
-use crate::volume::{Caching, NAME, Node, Obstacle, OpenDir, OpenFile, Space, User, Volume};
+use crate::volume::{Keep, NAME, Node, Obstacle, OpenDir, Space, User, Volume};
 
 /// Programs size their buffers by this.
 const BUFFER: u32 = 256 << 10;
 /// The unit of `df`, and the least that it counts for a file.
 const UNIT: u64 = 4096;
+/// The size of a listing's entry with attributes, without its name.
+const ENTRY_PLUS: usize = 152;
 
 /// Gives the kernel files' attributes.
 #[derive(Clone)]
@@ -72,13 +69,6 @@ fn file_type(kind: Kind) -> FileType {
     }
 }
 
-pub fn file_flags(file: &OpenFile) -> FopenFlags {
-    let mut flags = FopenFlags::empty();
-    flags.set(FopenFlags::FOPEN_DIRECT_IO, file.caching == Caching::None);
-    flags.set(FopenFlags::FOPEN_KEEP_CACHE, file.caching == Caching::Kept);
-    flags
-}
-
 pub trait Answer<T> {
     fn answer(self, result: Result<T>, attrs: &Attributes);
 }
@@ -106,10 +96,30 @@ answers! {
     reply: ReplyAttr, node => Node, attrs => reply.attr(&Duration::ZERO, &attrs.of(&node));
     reply: ReplyAttr, (node, lease) => (Node, Duration), attrs => reply.attr(&lease, &attrs.of(&node));
     reply: ReplyOpen, (flags, handle) => (FopenFlags, FileHandle), _ => reply.opened(handle, flags);
-    reply: ReplyEntry, node => Node, attrs => reply.answer(Ok((node, Duration::ZERO)), attrs);
-    reply: ReplyEntry, (node, attributes) => (Node, Duration), attrs => {
-        // The kernel keeps no name, since another mount may give it to something else.
-        reply.entry_with_ttls(&attributes, &Duration::ZERO, &attrs.of(&node), Generation(0));
+    reply: ReplyEntry, node => Node, attrs => reply.answer(Ok((Some(node), Keep::default())), attrs);
+    reply: ReplyEntry, (node, keep) => (Option<Node>, Keep), attrs => match node {
+        Some(node) => reply.entry_with_ttls(&keep.attributes, &keep.name, &attrs.of(&node), Generation(0)),
+        None if keep.name.is_zero() => reply.error(Errno::ENOENT),
+        None => {
+            // The inode zero is a miss that the kernel may keep.
+            let nothing = Node { ino: 0, stat: Stat::implicit_dir(Default::default()), links: 0, linked_at: None };
+            reply.entry(&keep.name, &attrs.of(&nothing), Generation(0))
+        }
+    };
+    reply: ReplyDirectoryPlus, (parent, dir, offset) => (u64, OwnedMutexGuard<OpenDir>, u64), attrs => {
+        for (next, ino, kind, name) in dir.entries(offset) {
+            // One with attributes counts as a look-up, so it must be sure to fit.
+            if reply.remaining_capacity() < ENTRY_PLUS + name.len().next_multiple_of(8) {
+                break;
+            }
+            match Some(name).filter(|&name| name != "." && name != "..").and_then(|it| attrs.volume.lookup_leased(parent, it)) {
+                Some((Some(node), keep)) => {
+                    reply.add_with_ttls(next, name, &keep.attributes, &keep.name, &attrs.of(&node), Generation(0))
+                }
+                _ => reply.add_without_attr(INodeNo(ino), next, file_type(kind), name),
+            };
+        }
+        reply.ok();
     };
     reply: ReplyCreate, (node, flags, handle) => (Node, FopenFlags, FileHandle), attrs => {
         reply.created(&Duration::ZERO, &attrs.of(&node), Generation(0), handle, flags);

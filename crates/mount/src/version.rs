@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use plait_client::{Error, Path, Reader, Session, Stat};
 
 use crate::aliases;
+use crate::blocks::Blocks;
 use crate::errors::{Result, errno};
 
 /// A file up to this long is fetched whole.
@@ -44,6 +45,19 @@ impl Version {
             }
             Err(Error::NotFound(_) | Error::IsDirectory(_)) => Ok(None),
             taken => taken.map(Some).map_err(errno),
+        }
+    }
+
+    /// A small file that has been read before.
+    pub fn recall(blocks: &Blocks, stat: Stat) -> Option<Self> {
+        let mut parts = (stat.size <= SMALL).then(|| blocks.get(&stat, 0..stat.size))??;
+        let data = if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() };
+        Some(Self { stat, source: Source::Whole(data) })
+    }
+
+    pub fn remember(&self, blocks: &Blocks) {
+        if let Source::Whole(data) = &self.source {
+            blocks.insert(&self.stat, 0, data);
         }
     }
 

@@ -75,6 +75,9 @@ pub struct Mounting {
     /// Do not wait for files that other mounts have just closed, nor let them wait for this one's
     #[arg(long)]
     no_close_to_open: bool,
+    /// Ask the site at each look-up, so that no writer ever waits for this mount
+    #[arg(long)]
+    no_read_leases: bool,
     #[command(flatten)]
     when: When,
     /// Refuse all changes
@@ -115,6 +118,7 @@ impl Mounting {
             after,
             report_arrival,
             close_to_open: !self.no_close_to_open,
+            read_leases: !self.no_read_leases,
             read_only,
             allow_other,
         };

@@ -16,8 +16,6 @@ pub struct Open {
     /// The size that the kernel most likely has.
     pub kernel_size: u64,
     pub sizes: Sizes,
-    /// While it is closed, the state of the file that all the kernel's pages are from.
-    pub paged: Option<(Lineage, u64)>,
     pub version: Option<Arc<Version>>,
     /// A state of the file, and how many bytes its known holes have.
     holes: Option<((Lineage, u64), u64)>,

@@ -55,9 +55,10 @@ impl Changes {
 }
 
 impl Volume {
-    /// The kernel keeps no file's name, so the caller has this one open or found it in the same system call.
+    /// The caller has the file open, has found it in the same system call, or by a name that the kernel has kept.
     pub async fn getattr(&self, ino: u64) -> Result<Node> {
         let _pin = self.pin(ino).await;
+        self.catch_up_if_kept(ino).await?;
         // Until then a written file's mtime is not known.
         let written = self.state.lock().inodes.get(ino)?.writes.written();
         self.stamped(written).await;

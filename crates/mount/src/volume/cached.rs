@@ -43,10 +43,11 @@ impl Volume {
         if let Some(stat) = self.cached(path) {
             return Ok(stat);
         }
-        let dir = parent_of(path);
+        self.watch_name(path);
+        let (dir, now) = (parent_of(path), self.now());
         // Each `close` asks about its own file, which is no sign of a walk through the directory.
         let is_own = self.state.lock().cache.written(path) > 0;
-        if !is_own && self.state.lock().cache.is_worth_listing(&dir, Instant::now()) {
+        if !is_own && self.state.lock().cache.is_worth_listing(&dir, now) {
             self.list_up_to(&dir, INSTEAD_OF_STATS).await?;
             if let Some(stat) = self.cached(path) {
                 return Ok(stat);

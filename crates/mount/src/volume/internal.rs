@@ -27,6 +27,11 @@ impl Volume {
         Some(node)
     }
 
+    pub fn is_closed_file(&self, node: &Node) -> bool {
+        !node.stat.is_dir()
+            && self.state.lock().inodes.get(node.ino).is_ok_and(|inode| inode.open.handles() == 0)
+    }
+
     /// Comes before the kernel is told of this size.
     pub fn note_size(&self, ino: u64, size: u64) {
         _ = self.state.lock().inodes.get(ino).map(|inode| inode.open.sizes.tell(size));

@@ -9,6 +9,7 @@ mod attrs;
 mod cached;
 mod files;
 mod internal;
+mod leased;
 mod locks;
 mod names;
 mod ownership;
@@ -28,8 +29,10 @@ use plait_model::Time;
 use tokio::sync::Notify;
 
 pub use self::attrs::Changes;
-pub use self::files::{Caching, OpenFile};
+pub use self::files::OpenFile;
 use self::files::{FileState, Files};
+pub use self::leased::Keep;
+use self::leased::{Kept, Leases};
 use self::locks::Locks;
 pub use self::locks::{Obstacle, Target};
 use self::names::Names;
@@ -53,6 +56,7 @@ pub struct State {
     pub cache: Cache,
     pub inodes: Inodes,
     pub last_used: Instant,
+    pub kept: Kept,
     files: FileState,
     writes: WriteState,
 }
@@ -69,6 +73,8 @@ pub struct Volume {
     checks_modes: bool,
     pub ownership: Ownership,
     turns: Turns,
+    /// `None` without read leases.
+    leases: Option<Leases>,
     locks: Locks,
     names: Names,
     files: Files,
@@ -97,6 +103,7 @@ impl Volume {
             cache: Cache::default(),
             inodes: Inodes::new(session.id()),
             last_used: Instant::now(),
+            kept: Kept::default(),
             files: FileState::default(),
             writes: WriteState::default(),
         };
@@ -109,11 +116,16 @@ impl Volume {
             checks_modes: private && !rustix::process::geteuid().is_root(),
             ownership: Ownership::new(!private),
             turns: Turns::default(),
+            leases: None,
             locks: Locks::default(),
             names: Names::new(closes),
             files: Files::new(streams),
             writes: Writes::default(),
         }
+    }
+
+    pub fn with_leases(self) -> Self {
+        Self { leases: Some(Leases::new(self.session.clone())), ..self }
     }
 
     /// In a private mount its user owns every file, so only the owner's bits count.

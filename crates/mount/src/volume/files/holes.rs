@@ -10,7 +10,7 @@ use crate::errors::{Result, ensure, errno};
 use crate::volume::{Node, Volume};
 
 /// A shorter file is not worth a question about its holes at each `open`.
-const LARGE: u64 = 16 << 20;
+pub const LARGE: u64 = 16 << 20;
 
 fn is_hole(piece: &Piece) -> bool {
     piece.block().is_none()

@@ -21,10 +21,11 @@ use rustc_hash::FxHashMap;
 use self::appends::HeldAppend;
 use self::mappings::Resizings;
 
+pub use self::holes::LARGE as SPARSE;
 use self::page_reads::PageReads;
-pub use self::pages::Caching;
 use self::pages::Pages;
 use self::shifts::Bookmark;
+use crate::blocks::Blocks;
 use crate::cache::Asked;
 use crate::read_ahead::ReadAhead;
 use crate::scratch::ScratchDir;
@@ -45,6 +46,7 @@ pub struct Files {
     held: HeldAppend,
     page_reads: PageReads,
     streams: Arc<Streams>,
+    blocks: Arc<Blocks>,
 }
 
 impl Files {
@@ -57,6 +59,7 @@ impl Files {
             held: HeldAppend::default(),
             page_reads: PageReads::default(),
             streams: Arc::new(streams),
+            blocks: Arc::default(),
         }
     }
 
@@ -77,7 +80,7 @@ pub struct OpenFile {
     pub(in crate::volume) volume: Arc<Volume>,
     pub ino: u64,
     pub writes: bool,
-    pub caching: Caching,
+
     /// It was opened with `O_TRUNC`.
     truncates: bool,
     emptier: Option<Emptier>,
@@ -118,7 +121,7 @@ impl Drop for OpenFile {
         let Ok(inode) = inodes.get(self.ino) else { return };
         inode.open.drop_handle(self.writes);
         if inode.open.handles() == 0 {
-            inode.open.paged = pages.remove(&self.ino).and_then(|pages| pages.only_state());
+            pages.remove(&self.ino);
             let is_named = inode.is_named();
             inode.open.version.take_if(|_| is_named);
         }

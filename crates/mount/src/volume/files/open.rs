@@ -15,7 +15,7 @@ use crate::errors::{Result, ensure};
 use crate::inodes::{Inode, Link};
 use crate::predict::UNSTAMPED;
 use crate::volume::writes::Intent;
-use crate::volume::{Caching, Node, OpenFile, Volume};
+use crate::volume::{Node, OpenFile, Volume};
 use crate::writes::Rests;
 
 fn access_of(flags: OFlags) -> AccessFlags {
@@ -48,7 +48,7 @@ impl Volume {
             volume: self.clone(),
             ino,
             writes,
-            caching: Caching::None,
+
             truncates,
             emptier: truncates.then(|| inode.open.sizes.empty()),
             appends: flags.contains(OFlags::APPEND),
@@ -134,7 +134,11 @@ impl Volume {
                     self.with_version(ino, |_, _| ()).await
                 }
             };
-            self.catch_up(&path, fetch).await?;
+            if truncates || access.contains(AccessFlags::W_OK) {
+                self.catch_up(&path, fetch).await?;
+            } else {
+                self.catch_up_unless_leased(&path, fetch).await?;
+            }
             // The kernel may have found a file that was replaced before this call began.
             ensure(self.node_or_last(ino).await?.links > 0, Errno::ESTALE)?;
         }

@@ -1,4 +1,4 @@
-//! The kernel's pages of open files. `mmap` and `sendfile` use them, and so does `read` of a large file in a snapshot.
+//! The kernel's pages of open files. `mmap` and `sendfile` use them, and so does `read` in a snapshot.
 //!
 //! Pages that are out of date are dropped before the mount gives an answer that shows something newer.
 //! Dropping waits for the file's reads of pages, write-backs and truncations, so the last two never wait for their own
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::{AccessFlags, Errno, INodeNo, Notifier, RequestId};
 use futures::future::join_all;
-use plait_client::{Kind, Stat};
+use plait_client::Stat;
 use plait_model::limits;
 use plait_model::query::Lineage;
 
@@ -18,7 +18,7 @@ use super::FileState;
 use crate::backlog::Edit;
 use crate::errors::{Result, errno};
 use crate::originals::Originals;
-use crate::version::SMALL;
+
 use crate::volume::writes::WriteBack;
 use crate::volume::{OpenFile, State, Volume};
 
@@ -29,15 +29,6 @@ const CHANGES: usize = 64;
 
 /// One state of a file's bytes: its lineage and its size.
 pub type FileVersion = (Lineage, u64);
-
-/// Whether a handle's `read` goes through the kernel's pages.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Caching {
-    None,
-    Afresh,
-    /// Those that it has already are current.
-    Kept,
-}
 
 /// What the kernel has of one file.
 #[derive(Default)]
@@ -61,8 +52,6 @@ pub struct Pages {
     is_changed: bool,
     /// It has been opened for both reading and writing, as it must be for a mapping that can change it.
     is_mappable: bool,
-    /// A handle's `read` uses them.
-    are_read: bool,
 }
 
 impl Pages {
@@ -73,15 +62,6 @@ impl Pages {
     /// Whether the kernel may have pages that a mapping has changed.
     pub(super) fn may_be_changed(&self) -> bool {
         self.is_mappable && self.originals.bytes() > 0
-    }
-
-    /// The state of the file that they are from, if there is just one.
-    pub fn only_state(&self) -> Option<FileVersion> {
-        if let [state] = self.from[..] {
-            Some(state).filter(|_| !self.is_changed && self.dropping == 0)
-        } else {
-            None
-        }
     }
 
     fn are_of(&self, file: Option<FileVersion>) -> bool {
@@ -143,10 +123,6 @@ impl Drop for Gathering<'_> {
 impl Volume {
     pub(super) fn with_pages<T>(&self, ino: u64, change: impl FnOnce(&mut Pages) -> T) -> Option<T> {
         self.state.lock().files.pages.get_mut(&ino).map(change)
-    }
-
-    pub fn is_read_from_pages(&self, ino: u64) -> bool {
-        self.with_pages(ino, |pages| pages.are_read) == Some(true)
     }
 
     /// Does `work`, whose result a program will be shown, and then drops the pages that are older.
@@ -297,6 +273,7 @@ impl Volume {
         if last.is_empty() || !is_behind() {
             return;
         }
+        self.drop_older().await;
         let storing = move |volume: &Volume, kernel: &Notifier| {
             // The page with the old end has zeros after that, and the stored byte must not pass for a mapping's.
             let Some(end) = volume.kernel_size(ino) else { return };
@@ -330,30 +307,6 @@ impl OpenFile {
         if let Some((_, size)) = size.ok().filter(|(told, size)| !self.truncates && told < size) {
             self.volume.tell_size(self.ino, size).await;
         }
-    }
-
-    /// Comes before the kernel gets the handle of a snapshot's file.
-    pub async fn choose_caching(&mut self) -> Result<()> {
-        let (volume, ino) = (&self.volume, self.ino);
-        if volume.state.lock().inodes.get(ino)?.stat.size <= SMALL {
-            return Ok(());
-        }
-        // What the session sees after this look is checked against the pages.
-        let node = {
-            let _pin = volume.pin(self.ino).await;
-            volume.node_or_last(ino).await?
-        };
-        let Stat { kind, lineage, size, .. } = node.stat;
-        let State { inodes, files: FileState { pages }, .. } = &mut *volume.state.lock();
-        let (inode, pages) = (inodes.get(ino)?, pages.entry(ino).or_default());
-        if kind == Kind::File {
-            let is_kept = inode.open.paged.take() == Some((lineage, size)) && inode.open.handles() == 1;
-            pages.from.extend((is_kept && pages.from.is_empty()).then_some((lineage, size)));
-            let are_current = pages.only_state() == Some((lineage, size));
-            (pages.are_read, self.caching) =
-                (true, if are_current { Caching::Kept } else { Caching::Afresh });
-        }
-        Ok(())
     }
 
     pub(super) fn begin_reading(&self) -> Reading<'_> {

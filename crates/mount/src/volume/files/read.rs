@@ -41,6 +41,16 @@ impl Volume {
                     None => inode.stat.path.clone(),
                 }
             };
+            if let Some(stat) = self.cached(&path).flatten().filter(|stat| stat.lineage.digest != 0)
+                && let Some(version) = Version::recall(&self.files.blocks, stat).map(Arc::new)
+                && let state = &mut *self.state.lock()
+                && let Ok(inode) = state.inodes.get(ino)
+                && inode.stat == version.stat
+                && state.cache.known(&path) == Some(Some(&version.stat))
+            {
+                inode.open.version = Some(version.clone());
+                return Ok(then(inode, version));
+            }
             let _turn = self.turns.take(&path).await;
             let (size, written) = {
                 let state = &mut *self.state.lock();
@@ -52,6 +62,7 @@ impl Volume {
             };
             let asked = self.ask_after(written).await;
             let taken = Version::take(&self.session, &path, size).await?.map(Arc::new);
+            taken.iter().for_each(|version| version.remember(&self.files.blocks));
             let now = taken.as_ref().map(|version| &version.stat);
             let needs_all =
                 self.state.lock().inodes.get(ino).map(|it| now.is_some_and(|now| it.needs_all_names(now)))?;
@@ -109,7 +120,12 @@ impl OpenFile {
             let version = version.await?;
             volume.confirm_read(self.ino, &version.stat).await?;
             from = Some((version.stat.lineage, version.stat.size));
-            let reading = self.ahead.lock().read(&volume.files.streams, version.clone(), range.clone());
+            let reading = self.ahead.lock().read(
+                &volume.files.streams,
+                &volume.files.blocks,
+                version.clone(),
+                range.clone(),
+            );
             parts = reading.await?;
             if is_direct {
                 self.check_place(&version, &range).await?;

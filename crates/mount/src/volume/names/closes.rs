@@ -7,14 +7,16 @@
 //!
 //! Every other change by name does both: it asks first, and tells afterwards. A directory that moves or goes takes all
 //! names below it along, so that is told under the first component of its path, where everybody below asks too.
+//!
+//! A reader with a [lease](crate::volume::leased) asks nobody, so whoever tells a panel also recalls the leases.
 
 use std::time::Duration;
 
 use fuser::Errno;
-use plait_client::Path;
+use plait_client::{Notice, Path, Scope, Stat};
 use plait_model::path::{ancestors, hash};
 
-use crate::cache::parent_of;
+use crate::cache::{parent_in, parent_of};
 use crate::errors::{Result, errno, warn};
 use crate::volume::Volume;
 
@@ -71,7 +73,46 @@ impl Volume {
         Ok(())
     }
 
-    /// Likewise for the directories above `path`. True if earlier answers may lack a change to them.
+    /// Like [`Self::catch_up`], for a call that only reads.
+    pub(in crate::volume) async fn catch_up_unless_leased(
+        &self,
+        path: &Path,
+        meanwhile: impl Future,
+    ) -> Result<()> {
+        if self.has_leased(path) {
+            meanwhile.await;
+            return Ok(());
+        }
+        futures::join!(self.catch_up(path, meanwhile), self.check_above(path)).0
+    }
+
+    /// Ends other mounts' leases on the name, after an acknowledged change. It `is_moved` if it has come or gone.
+    pub(in crate::volume) async fn recall(&self, path: &Path, is_moved: bool) -> Result<()> {
+        let scope = Scope::entries(parent_in(path.as_bytes()));
+        self.ask_panel(|| self.session.recall(Notice { scope, path: path.clone(), is_moved })).await
+    }
+
+    /// Likewise for a directory's own lease.
+    pub(super) async fn recall_place(&self, dir: &Path, is_moved: bool) -> Result<()> {
+        let scope = Scope::place(dir.as_bytes());
+        self.ask_panel(|| self.session.recall(Notice { scope, path: dir.clone(), is_moved })).await
+    }
+
+    /// Likewise for the bytes and attributes that have been queued for `path`.
+    async fn recall_queued(&self, path: &Path) -> Result<()> {
+        if !self.names.is_close_to_open() {
+            return Ok(());
+        }
+        let (written, is_dir) = {
+            let state = self.state.lock();
+            (state.cache.written(path), state.inodes.stat_at(path).is_some_and(Stat::is_dir))
+        };
+        self.acknowledged(written).await;
+        let place = async { if is_dir { self.recall_place(path, false).await } else { Ok(()) } };
+        futures::try_join!(self.recall(path, false), place).map(drop)
+    }
+
+    /// Like [`Self::catch_up`], for the directories above `path`. True if earlier answers may lack a change to them.
     pub(super) async fn catch_up_above(&self, path: &Path) -> Result<bool> {
         let Some(top) = top_above(path) else { return Ok(false) };
         let is_behind = self.ask_panel(|| self.session.await_closed(&top)).await?;
@@ -92,6 +133,10 @@ impl Volume {
         dir: &Path,
         meanwhile: impl Future,
     ) -> Result<bool> {
+        if self.has_leased_entries(dir) {
+            meanwhile.await;
+            return Ok(false);
+        }
         let key = entries_of(dir);
         let is_behind = futures::join!(self.ask_panel(|| self.session.await_closed(&key)), meanwhile).0?;
         if is_behind {
@@ -111,7 +156,11 @@ impl Volume {
         if self.names.is_close_to_open() {
             let last = self.drain().await;
             self.session.await_site().await.map_err(errno)?;
-            self.state.lock().cache.clear(last);
+            if self.leases.is_some() {
+                self.drop_older().await;
+            } else {
+                self.state.lock().cache.clear(last);
+            }
         }
         Ok(())
     }
@@ -128,23 +177,26 @@ impl Volume {
     /// Announces the writes so far, and waits for the renames at or above `path` that may have missed them. True if
     /// answers that were fetched meanwhile may lack one.
     pub(in crate::volume) async fn meet_renames_at(&self, path: &Path) -> Result<bool> {
-        let (session, path) = (self.session.clone(), path.clone());
-        self.ask_panel(|| async move { session.meet_renames(&path).await }).await
+        let (session, name) = (self.session.clone(), path.clone());
+        let meeting = self.ask_panel(|| async move { session.meet_renames(&name).await });
+        Ok(futures::try_join!(meeting, self.recall_queued(path))?.0)
     }
 
     /// Covers the writes that the session has taken so far.
     pub(in crate::volume) async fn announce(&self, path: &Path) -> Result<()> {
-        self.ask_panel(|| self.session.announce(path)).await
+        futures::try_join!(self.ask_panel(|| self.session.announce(path)), self.recall_queued(path)).map(drop)
     }
 
     /// Announces that the name has come or gone, by a write that is acknowledged.
     pub(super) async fn announce_entry(&self, path: &Path) -> Result<()> {
-        self.ask_panel(|| self.session.announce_acknowledged(&entries_of(&parent_of(path)))).await
+        let telling = self.ask_panel(|| self.session.announce_acknowledged(&entries_of(&parent_of(path))));
+        futures::try_join!(telling, self.recall(path, true)).map(drop)
     }
 
     /// Announces a directory that has come or gone with all below it.
     pub(super) async fn announce_dir(&self, path: &Path) -> Result<()> {
-        self.announce(top_above(path).as_ref().unwrap_or(path)).await
+        let telling = self.ask_panel(|| self.session.announce(top_above(path).as_ref().unwrap_or(path)));
+        futures::try_join!(telling, self.recall_place(path, true)).map(drop)
     }
 
     /// Announces the file's names, if it has been written since that was last done.

@@ -91,6 +91,8 @@ impl Volume {
             }
             written
         };
+        // It is watched from here on, and its leases are asked for meanwhile.
+        self.has_leased_entries(dir);
         let asked = self.ask_after(written).await;
         let (mut listing, mut children) =
             (self.session.latest().list(dir, false).map_err(errno)?, Vec::new());
@@ -117,7 +119,10 @@ impl Volume {
             let path = self.path_to_list(ino)?;
             let mut listed = Err(Errno::EIO);
             let listing = self.catch_up_entries(&path, async { listed = self.list_in_walk(&path).await });
-            if futures::try_join!(listing, self.catch_up_inode(ino))?.0 {
+            let own = async {
+                if path.is_root() { Ok(()) } else { self.catch_up_unless_leased(&path, async {}).await }
+            };
+            if futures::try_join!(listing, own)?.0 {
                 listed = self.list(&path).await;
             }
             let (children, rest) = listed?;

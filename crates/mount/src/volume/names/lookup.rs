@@ -43,7 +43,7 @@ impl Volume {
         if !is_settled {
             let holds = creates == Some(Creation::Plain) && self.names.is_close_to_open();
             let holding = OptionFuture::from(holds.then(|| self.claim_ahead(&path, Creation::Plain)));
-            self.catch_up(&path, futures::future::join(look(), holding)).await?;
+            self.catch_up_unless_leased(&path, futures::future::join(look(), holding)).await?;
             // That may have shown that the directory has gone.
             self.child(parent, name, AccessFlags::X_OK).await?;
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{AccessFlags, Errno, RenameFlags};
-use futures::future::OptionFuture;
+
 use plait_client::{Error, Path, Rename, RenameRules, Renamed, Stat};
 use plait_model::OrderKey;
 use tokio::sync::oneshot;
@@ -73,11 +73,18 @@ impl Volume {
                     state.inodes.rename(&from, &to, key);
                 }
             }
-            let other =
-                OptionFuture::from((split(&from).0 != split(&to).0).then(|| self.announce_entry(&to)));
-            let (finished, own, other, ()) =
-                futures::join!(rename.finish(), self.announce_entry(&from), other, self.free_lost_names());
-            finished.map_err(errno).and(own).and(other.unwrap_or(Ok(())))
+            let other = async {
+                if split(&from).0 == split(&to).0 {
+                    self.recall(&to, true).await
+                } else {
+                    self.announce_entry(&to).await
+                }
+            };
+            let places = [&from, &to].map(|dir| self.recall_place(dir, true));
+            let places = futures::future::try_join_all(places.into_iter().take(if is_dir { 2 } else { 0 }));
+            let telling = futures::future::try_join3(self.announce_entry(&from), other, places);
+            let (finished, told, ()) = futures::join!(rename.finish(), telling, self.free_lost_names());
+            finished.map_err(errno).and(told.map(drop))
         });
         renaming.await.unwrap_or(Err(Errno::EIO))
     }

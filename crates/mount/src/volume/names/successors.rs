@@ -55,7 +55,7 @@ impl Volume {
     pub(in crate::volume) fn may_have_double(&self, state: &mut State, path: &Path) -> bool {
         let inode = state.inodes.at(path).and_then(|ino| state.inodes.get(ino).ok());
         let anchor = inode.filter(|inode| is_implicit(inode)).and_then(|inode| inode.dir.anchor.as_ref());
-        anchor.is_some_and(|anchor| !state.cache.trust.allows(anchor.checked, self.now()))
+        anchor.is_some_and(|anchor| !state.cache.holds(path, anchor.checked, self.now()))
     }
 
     /// Takes the name from a directory's inode if `found`, which is there now, is another directory.
