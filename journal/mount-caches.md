@@ -1,5 +1,7 @@
 # What the mount may cache
 
+This is now the design of `--no-read-leases`. The default has [read leases](read-leases.md).
+
 ## The problem
 A reader that has seen a marker must see the data before it. Any cached miss, size or page can break that, and
 the kernel's caches cannot be dropped in one step with the reply that shows the marker. But a FUSE round trip

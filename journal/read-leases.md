@@ -1,0 +1,51 @@
+# Read leases
+
+## The problem
+Every component of every path cost a FUSE request and a trip to a panel. Real jobs took about seven times as long as on SeaweedFS, whose mount lets
+the kernel keep names for a second and promises nothing about them. [Earlier](mount-caches.md) we had ruled kernel time-outs out, since they show
+old misses after a new marker.
+
+## Two mechanisms for two promises
+| Promise | Mechanism | Clock |
+| --- | --- | --- |
+| Reads only go forward | A watch of the directories in use. An answer that has seen a write beyond the watch's cut waits until the watch has got there, and the kernel has dropped what changed. | None of the site's |
+| Close-to-open | A lease of 2 s from a majority of a panel. A writer's call returns once the other holders have dropped the name, or their terms have ended. | Rates |
+
+They are independent. The cache in the process rests on the watch alone, so a lease that lapses costs one question to get back, and no listing.
+So there is no heartbeat: a lease is taken again only when it is used, at most every 0.7 s. An idle mount holds nothing, and its death delays nobody.
+
+## Choices
+Only the chosen ones were built. The others were rejected on paper.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| Who waits for the holders? | The writer's home node. Voters only name them, so they answer at once and keep no calls. | Voters that hold their votes: five copies of each notice. |
+| What does a holder do on a recall? | It drops that one name and stops trusting the lease. Its next look-up asks the panel, as without leases. | Catch up with the write first: the writer would wait for a cut. |
+| When is a lease refused? | Until the voter's floor has every other session's recalled write, 1 to 2 s. So a grant carries no positions, and busy directories get no leases. | A count of writers. |
+| How is a lease renewed? | By taking it again. | One renewal for a session: a voter that missed a grant or a recall could vouch wrongly. |
+| Does a look-up wait for a lease? | No. It is asked for beside the panel's answer. | |
+| What is watched? | The container, but for up to 64 ranges of paths in which others were seen to write and nothing is cached. | A list of directories in each request: kilobytes for each shard and cut. |
+| Listings in the kernel | `READDIRPLUS` fills in names and attributes, and the process keeps the listing. | `FOPEN_CACHE_DIR`: a cached listing renews no names, so each would cost a look-up. Snapshots use it. |
+
+An ordinary watch leaves out a path that was made and removed between two cuts. A cache may have seen it in between, so this one reports every written path.
+
+## What the kernel makes hard
+- Dropping a name takes its directory's lock, which a waiting request may hold. Look-ups under a lease therefore wait for nothing, and give the old state until the
+  dropping is done. A change of name can still block it. Then both sides wait until the name has run out, a second at most.
+- Three rules make that rare. A miss is kept only from its third time, since mounts that race for `mkdir` have each just missed the name. No file is kept in a directory
+  that someone else changed in the last 2 s. And a write that the watch's cut already has makes nobody wait.
+- Expiring a name loses against a revalidation whose answer is on its way, which sets a new time-out afterwards. So a name that has gone is unhashed. That breaks
+  `getcwd`, so a directory or an open file is only expired, unless a recall says that it has moved.
+- A time-out starts when its caller next runs. The mount allows 0.5 s for that. This is the one place where the order of reads leans on time: it matters only if a
+  dropping is blocked and that caller is stalled for longer, both at once.
+- A rename takes names along, with their time-outs, to paths under other leases. The mount takes those first, or waits. For a plain file it drops the attributes instead.
+
+## Pages that cannot tear
+No safe way was found. A `read` that has passed its check of the attributes may be stalled between two pages for any time. No request marks its end, and no notice waits
+for it. Any new page that another thread brings in can then join its old ones. Giving open files `ESTALE` after an overwrite would be safe, but breaks readers that work today.
+So only snapshots keep pages, and other files have a cache of 256 MiB of blocks in the process.
+
+## 2,000 mounts, counted
+A mount that uses 20 directories all the time takes 30 leases a second, each as dear as one of the two questions of a look-up without leases. Voters keep about 100 bytes for each, 20 MB across
+the site. A change in a directory that all hold takes one message to each home node and 2,000 confirmations, for at most 2 s, and then nobody holds it. Walking through a directory leases
+only its name, which writers inside do not recall.
