@@ -1,6 +1,7 @@
 //! Keeps a session's writes off the paths of its renames, from the start of those until they are queued.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use plait_model::Path;
 use plait_protocol::session::Draft;
@@ -18,6 +19,8 @@ struct Held {
     renames: Vec<[Path; 2]>,
     /// The ends of those that have begun and may still wait for a claim.
     waiting: Vec<[Path; 2]>,
+    /// The ends of those that writes may follow, each with whether one has.
+    queued: Vec<([Path; 2], Arc<AtomicBool>)>,
     /// The names that the session has claimed for other changes. A waiting rename may need one, so writes there pass it.
     claimed: Vec<Path>,
     /// Nothing may be queued.
@@ -28,7 +31,7 @@ struct Held {
 pub(crate) struct Hold<'a>(&'a Gate, Option<[Path; 2]>);
 
 /// A rename's place in the order of its session's writes.
-pub(crate) struct Turn<'a>(&'a Gate, Vec<[Path; 2]>);
+pub(crate) struct Turn<'a>(&'a Gate, Vec<[Path; 2]>, Arc<AtomicBool>);
 
 /// Whether a write to `path` can change what a rename between `ends` does.
 pub(crate) fn touches(ends: &[Path; 2], path: &Path) -> bool {
@@ -42,6 +45,13 @@ fn is_touched(renames: &[[Path; 2]], path: &Path) -> bool {
 fn remove_one<T: PartialEq>(all: &mut Vec<T>, one: &T) {
     if let Some(at) = all.iter().position(|it| it == one) {
         all.swap_remove(at);
+    }
+}
+
+impl Held {
+    fn note_write(&self, path: &Path) {
+        let followed = self.queued.iter().filter(|(ends, _)| touches(ends, path));
+        followed.for_each(|(_, is_followed)| is_followed.store(true, Relaxed));
     }
 }
 
@@ -78,7 +88,11 @@ impl Gate {
             paths().any(|path| is_touched(&held.renames, path))
                 || (paths().any(|path| is_touched(&held.waiting, path)) && !paths().any(is_claimed))
         };
-        self.when_clear(draft, is_blocked, |draft, _| queue(draft)).await
+        let pass = |draft: Draft, held: &mut Held| {
+            draft.edits.iter().for_each(|edit| held.note_write(&edit.path));
+            queue(draft)
+        };
+        self.when_clear(draft, is_blocked, pass).await
     }
 
     /// Its caller must have no claim that a rename with a turn may wait for.
@@ -87,8 +101,9 @@ impl Gate {
             ends.iter().any(|end| is_touched(&held.renames, end) || is_touched(&held.waiting, end))
         };
         let take = |ends: [Path; 2], held: &mut Held| {
+            ends.iter().for_each(|end| held.note_write(end));
             held.waiting.push(ends.clone());
-            Turn(self, vec![ends])
+            Turn(self, vec![ends], Arc::default())
         };
         self.when_clear(ends, is_blocked, take).await
     }
@@ -128,10 +143,30 @@ impl Turn<'_> {
         self.0.held().waiting.push(ends.clone());
         self.1.push(ends);
     }
+
+    /// Lets writes follow a rename that has its [`Hold`], as soon as it is queued.
+    pub fn open(&mut self) {
+        let mut held = self.0.held();
+        for ends in self.1.drain(..) {
+            remove_one(&mut held.waiting, &ends);
+            held.queued.push((ends, self.2.clone()));
+        }
+    }
+
+    /// Holds them back again, for another attempt. False if one has followed, which that would replace.
+    pub fn close(&mut self) -> bool {
+        let Held { waiting, queued, .. } = &mut *self.0.held();
+        for (ends, _) in queued.extract_if(.., |(_, it)| Arc::ptr_eq(it, &self.2)) {
+            waiting.push(ends.clone());
+            self.1.push(ends);
+        }
+        !self.2.load(Relaxed)
+    }
 }
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
+        self.close();
         self.1.iter().for_each(|ends| remove_one(&mut self.0.held().waiting, ends));
         self.0.released.notify_waiters();
     }
@@ -173,6 +208,22 @@ mod tests {
         assert!(!passes() && gate.hold(ends("a", "b")).now_or_never().is_some());
         drop(turn);
         assert!(passes());
+    }
+
+    #[test]
+    fn a_rename_that_a_write_has_followed_is_not_made_again() {
+        let gate = Gate::default();
+        let passes = |path: &str| {
+            let edits = vec![Edit { path: Path::file(path).unwrap(), change: Change::Delete }];
+            gate.pass(Draft { edits, ..Draft::default() }, drop).now_or_never().is_some()
+        };
+        let mut turn = gate.take_turn(ends("a", "b")).now_or_never().unwrap();
+        turn.open();
+        assert!(passes("c") && turn.close() && !passes("b"));
+        turn.open();
+        assert!(passes("b") && !turn.close());
+        drop(turn);
+        assert!(passes("b") && gate.held().queued.is_empty());
     }
 
     #[test]

@@ -12,7 +12,7 @@ use plait_model::{Change, Kind, Path, limits};
 use plait_protocol::Error;
 
 use crate::port::unexpected;
-use crate::rename::{Relocation, Rename, RenameRules};
+use crate::rename::{Relocation, Rename, RenameRules, Renamed};
 use crate::walk::{Last, Name, Place};
 use crate::{Result, Session};
 
@@ -196,7 +196,6 @@ impl Session {
     pub async fn mv(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
         let (from, to) = (from.as_ref(), to.as_ref());
         let given = [Path::dir(from)?, Path::dir(to)?];
-        // The session's later writes stay behind it to its end, since an interrupted rename is made again.
         let mut turn = self.0.gate.take_turn(given.clone()).await;
         // Where a file is, all above it are directories, so a new name beside it needs no look.
         let slash = |name: &[u8]| name.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1);
@@ -211,10 +210,13 @@ impl Session {
             let mut is_link = false;
             let unless_link = |stat: &Stat| {
                 is_link = stat.kind == Kind::Symlink;
-                if is_link { Err(unexpected()) } else { Ok(()) }
+                (!is_link).then(|| turn.open()).ok_or_else(unexpected)
             };
             match rename.write(Relocation::RenameIfFile, unless_link).await {
-                Ok(Some(renamed)) => return rename.complete(renamed).await,
+                Ok(Some(renamed)) => {
+                    let may_repeat = matches!(renamed, Renamed::Interrupted) && turn.close();
+                    return rename.complete(renamed, may_repeat).await;
+                }
                 Err(error) if !is_link => return Err(error),
                 _ => {}
             }
@@ -228,7 +230,7 @@ impl Session {
             match rename.commit(|_| Ok(())).await {
                 // The source has become a directory, or is none any more.
                 Err(Error::Stale(_)) if tries_left > 0 => tries_left -= 1,
-                renamed => return rename.complete(renamed?).await,
+                renamed => return rename.complete(renamed?, true).await,
             }
         }
     }

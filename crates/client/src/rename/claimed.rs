@@ -98,6 +98,9 @@ impl Rename {
         let (ends, moves) = ([from.clone(), to.clone()], session.0.trees.moves());
         let reads_ahead = rules.reads_ahead && !rules.is_dir && !rules.is_exclusive && !session.is_early();
         let read = || async {
+            if reads_ahead && session.is_writing_at(&ends) {
+                _ = session.port().drain(patience).await;
+            }
             let is_quiet = reads_ahead && !session.is_writing_at(&ends);
             Ok(if is_quiet { session.read_ends(ends.clone()).await.ok() } else { None })
         };
@@ -236,13 +239,14 @@ impl Rename {
     }
 
     /// Commits it, for a caller that has nothing to check.
-    pub(crate) async fn complete(&mut self, mut last: Renamed) -> Result<()> {
+    pub(crate) async fn complete(&mut self, mut last: Renamed, may_repeat: bool) -> Result<()> {
         let deadline = self.session.port().now().saturating_add(self.session.0.timeout);
         while let Renamed::Interrupted = last {
             if self.session.port().now() >= deadline {
                 return Err(self.in_doubt());
             }
             last = match self.recover().await? {
+                Renamed::Interrupted if !may_repeat => return Err(self.in_doubt()),
                 Renamed::Interrupted => self.commit(|_| Ok(())).await?,
                 done => done,
             };
