@@ -53,7 +53,7 @@ In the simulation, where a put takes 2.3 ms. Each caller refreshes, puts and pub
 | 333, 333 | 116 | 10 | 117 | 105 | 41 | 1,407 | 6,247 | 196; 3,073 | 981; 16,532 |
 
 The simulation's three nodes are too slow to reach the usual pace, so hastening shows nothing there. With a caller at every node of a large site, a loop costs 10 to 30% more messages than
-before. A lone caller in a loop is dearer: it has the whole site make four to six times as many rounds. That is what the budget allows a site that has little else to do.
+before. A lone caller in a loop is dearer: it raises the median node's messages six to ten times. That is what the budget allows a site that has little else to do.
 
 ## What it changed besides
 
