@@ -26,11 +26,43 @@ A mount's create, close, rename and unlink each asked the site one thing after a
 - **A release waits for no other caller's writes,** and neither does a rename for those that were queued after it began. In a mount with 16 writers each of these was one more seal.
 - **A voter keeps those who move a directory apart from those who share it.** A sharer's vote had scanned every session that had worked below the directory in the last 5 s.
 
+## What they gained
+
+Release builds without LTO on an idle 32-core virtual machine, with the data in memory. Each cell has three runs, made in turn with the other column's. Single calls are
+medians of 150 in ms, two directories down. The changes were not timed apart. `c092d33f` still left out the rename's check, and had neither read leases nor awaited writes.
+
+| | 0.9.0 | `c092d33f` |
+| --- | --- | --- |
+| Create, write 4 KiB and close | 5.5, 5.9, 6.2 | 4.4, 4.1, 4.7 |
+| Open, append and close | 4.9, 5.2, 5.5 | 4.1, 3.9, 4.7 |
+| Rename | 6.7, 7.4, 7.0 | 6.2, 6.4, 6.8 |
+| `unlink` | 4.4, 5.2, 4.1 | 3.6, 3.8, 3.9 |
+| `mkdir` | 3.8, 5.3, 3.6 | 3.7, 3.6, 3.8 |
+| Commits a second, 16 processes in one mount | 479, 469, 469 | 528, 542, 500 |
+| The same by 16 mounts in one directory | 510, 546, 486 | 549, 574, 556 |
+| `--workflow`, 900 writers and 9,000 a second for 5 s: median | 86, 67, 95 | 21, 19, 19 |
+| Its p99 | 500, 216, 586 | 57, 53, 49 |
+
+I had expected far more for the mount. Its look-ups of the path were now most of its trips, and overlapping writes waited for the node's beat. My first version was
+slower than 0.9.0 in a growing directory: the look at each `close` counted towards listing it.
+
+## The hand-off with `--workflow`
+
+On 15 four-core machines at 1,500 a second each, `c092d33f` with one seal was far from fresh: the median was 83 ms and p99 6.7 s, against 54 ms and 3.8 s for 0.8.0. A write took
+823 µs of a node's time and 263 of its writer's, against 234 and 96 for a plain one. On average it was sent 330 ms late.
+
+An append goes to its writer's newest file. So it must follow that file's rename, which needs the put's acknowledgement and then a read. All later writes of the log wait
+behind it. With 180 writers the busiest makes over 200 such appends a second, which leaves under 5 ms for each. They used to wait for the rename's end too, and now follow it once it is queued.
+
+To break that chain, a rename would have to name its put by its number in the session, and the home node fill in the blocks. It could then share the put's batch, and would borrow nothing.
+That is not built. Its trap is a failover between the two.
+
 ## Not done
 
 | Idea | Why not |
 | --- | --- |
 | Send the empty put with the data | It must be stamped before `open` returns, or it replaces a put that the program makes next. The data must be stamped after what the program reads in between. |
 | No check at all for a rename whose claim is that young | Built in `501730dc`. A node that was cut off just after the grant stored the rename alone, and sealed it 12 s later, after another mount had renamed the file. |
+| One worker thread in the mount, in place of six | It commits 15% more, with 2.5 ms of processor time for each in place of 4.2. Its cost to streams was not measured. |
 | A rename in one seal | Both disks must know that both bars allowed it, or an acknowledged rename can be dropped after a restore. |
 | Keep shares of directories after a call | No trip is saved, and a mount that stops just then holds up renames above for a lease. |

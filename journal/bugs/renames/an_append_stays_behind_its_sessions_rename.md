@@ -13,5 +13,6 @@ so a write under a claim passes a rename that still waits. The same load then ha
 
 
 **Later.** That covered only a file within one directory, and only until its first attempt was queued. Now every `mv` takes its turn on the names as given, adds the paths
-that they lead to, and keeps it to its end. A write to a path that the move reaches only through a symbolic link is held from the look-up on. To hold all
+that they lead to, and keeps it to its end. A file's move within a directory lets writes follow once it is queued, and then fails if it would have to be made again.
+A write to a path that the move reaches only through a symbolic link is held from the look-up on. To hold all
 writes until then would stop them at a site that gives no views. The test is `writes_stay_behind_a_move_across_directories_or_of_a_directory`.
