@@ -12,9 +12,9 @@ acknowledged after its other holder had answered. No author [counts a copy](bugs
 was no witness is removed. The first process of an added node needs no roundup, or a dead machine could never be replaced.
 It [greets its site](bugs/copies/an_added_node_that_lost_its_first_disk_is_no_witness.md) to prove that it is the first.
 
-**Cost.** If a node restarts while another machine is silent, `plait flush`, `plait token` and a mount's renames of directories fail until that
+**Cost.** If a machine falls silent while another node is down, `plait flush`, `plait token` and a mount's renames of directories fail until that
 machine returns or is removed, or an operator vouches. Sessions' own flushes and tokens do not.
-There is [a design](restarts-beside-a-dead-node.md) that ends this for clean stops.
+One that was silent before the restart [costs nothing](restarts-beside-a-dead-node.md).
 
 ## A batch says how far its lane was sealed
 

@@ -35,6 +35,22 @@ pub async fn is_dying(thread: u32) -> bool {
     dies(&String::from_utf8_lossy(&stat)).unwrap_or(false)
 }
 
+/// Ends after a moment if it is a process that has written nothing and is closing all its descriptors, as a child does before it starts
+/// a program. Otherwise it never ends.
+pub async fn sheds_descriptors(thread: u32) {
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    // These files cannot be read during an `exec`, which may be waiting for the mount.
+    let look = move || {
+        let read = |name| open(thread, name).and_then(io::read_to_string).unwrap_or_default();
+        parse(&read("syscall")).is_some_and(|(number, _)| number == libc::SYS_close_range)
+            && read("io").lines().any(|line| line == "syscw: 0")
+            && read("status").lines().any(|line| line == "Threads:\t1")
+    };
+    if !tokio::task::spawn_blocking(look).await.unwrap_or(false) {
+        std::future::pending().await
+    }
+}
+
 fn dies(stat: &str) -> Option<bool> {
     const EXITING: u64 = 4;
     // The numbers are those of proc_pid_stat(5). The second field is a name, which may hold anything.

@@ -645,7 +645,14 @@ impl Filesystem for Kernel {
             let file = file?;
             file.note_close();
             // A reader has nothing to save, but this is the kernel's only word that its `fcntl` locks end.
-            let synced = if file.writes { file.sync().await } else { Ok(()) }.and(unlocked.await);
+            let saving = async {
+                tokio::select! {
+                    biased;
+                    synced = file.sync() => synced,
+                    () = crate::caller::sheds_descriptors(thread) => Ok(()),
+                }
+            };
+            let synced = if file.writes { saving.await } else { Ok(()) }.and(unlocked.await);
             volume.announce_close(ino.0, fh.0).await;
             if !file.writes {
                 return synced;
