@@ -127,13 +127,13 @@ impl<'a> VoidWrites<'a> {
         } else if !absent.is_empty() && !record::has_beginning(table, name, born, absent, |_| true)?.0 {
             (born, None)
         } else if let Some(end) = ends.emptyings(born, write).next().filter(|_| record.change.has_offset()) {
-            (born, Some(end.truncator().map(|_| end.key)))
+            (born, Some(end.key))
         } else {
             return Ok(None);
         };
         let carries = |rename: &Rename| {
             rename.carries(born, emptying.is_some(), write)
-                && !emptying.flatten().is_some_and(|truncation| rename.has_seen(truncation))
+                && !emptying.is_some_and(|end| rename.has_seen(end))
         };
         Ok((!self.renames()?.iter().any(carries)).then_some(cause))
     }

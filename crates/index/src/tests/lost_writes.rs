@@ -135,6 +135,18 @@ fn a_void_write_outlasts_all_that_follows_at_its_path() {
     }
 }
 
+#[test]
+fn a_rename_takes_no_void_write_whose_writer_has_since_truncated_the_file() {
+    let mut script = script();
+    script.write(0, 2, "f", Change::Rewrite);
+    store(&mut script, 1, 3, write_at(0, vec![data(200, 4)]).to_file(BORN));
+    let amendment = Amendment::TruncateToZero { seen: None };
+    store(&mut script, 1, 4, Change::ToFile { born: BORN, amendment });
+    depart(&mut script, 2, 5, Freight::default());
+    let copy = (Form::Writes, bytes(&[data(200, 4)]));
+    assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]));
+}
+
 /// Renames `f` as a session would that sees everything.
 fn depart(script: &mut Script, writer: u64, time: u64, freight: Freight) {
     let file = script.now().file("f", Detail::Layout).0.unwrap();

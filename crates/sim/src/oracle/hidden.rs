@@ -111,14 +111,21 @@ impl Oracle {
         hidden
     }
 
-    /// Whether `put` is a rename or copy above the entry's last write, and does not follow from it.
+    /// Whether `put` is a rename or copy above the entry's last write, and does not follow from it,
+    /// or a loss has undone what had cleared the path.
     fn was_replaced_unseen(&self, entry: &Listed, put: OrderKey) -> bool {
         let writes = self.files.writes(&entry.path);
         let rename =
             writes.iter().find(|&&(key, op, _)| key == put && self.history.ops[op].borrowed.is_some());
         rename.is_some_and(|&(_, rename, _)| {
             let past = self.history.causal_past([rename]);
-            writes.iter().any(|&(key, op, _)| key.time == entry.time && key < put && !past.contains(&op))
+            let is_undone = |op: OpId| {
+                self.history.ops[op].is_lost()
+                    || self.files.lost_freight.contains_key(&(op, entry.path.clone()))
+            };
+            let mut since = writes.iter().filter(|(key, ..)| key.time >= entry.time && *key < put);
+            since
+                .any(|&(key, op, _)| if key.time == entry.time { !past.contains(&op) } else { is_undone(op) })
         })
     }
 
