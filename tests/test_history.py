@@ -4,6 +4,7 @@ import json
 import os
 import sqlite3
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta, timezone
 
 import plait
@@ -200,8 +201,10 @@ def test_conflicts_are_listed_and_each_side_can_be_read(cluster, container, tmp_
                 execute(site, f"insert into t values('{site}')")
                 session.put_many({"both": site.encode(), site: b"alone", f"{site}.tmp/{site}": b""})
                 session.append("log", site.encode())
+                session.append("both", b"!")
                 session.mkdir("made")
                 session.rename(f"{site}.tmp", "result")
+            arden.append("both", b"?")
         arden.wait_for(brisk.token())
         brisk.wait_for(arden.token())
         await_a_sweep(cluster)
@@ -213,10 +216,26 @@ def test_conflicts_are_listed_and_each_side_can_be_read(cluster, container, tmp_
             assert sqlite3.connect(tmp_path / "side").execute("select * from t").fetchall() == [(side.site,)]
     for site in SITES:
         both = lines(cluster, site, "conflicts", container)[0]
-        versions = [cluster.run(site, "cat", f"{container}/both", "--at", it["time"]) for it in both["sides"]]
-        assert [it.stdout for it in versions] == [b"arden", b"brisk"]
+        sides = [("--at", it["time"], "--side", it["site"]) for it in both["sides"]]
+        versions = [cluster.run(site, "cat", f"{container}/both", *side) for side in sides]
+        assert [it.stdout for it in versions] == [b"arden!?", b"brisk!"]
         assert cluster.status(site)["conflicts_in"][container] == 3
         assert b"CONFLICTS" in cluster.run(site, "status").stdout
+
+
+def test_a_restore_spares_a_file_that_is_made_meanwhile(cluster, container):
+    with cluster.connect("arden", container) as session, ThreadPoolExecutor() as pool:
+        session.put_many({f"t/{number:05}": b"old" for number in range(20_000)})
+        then = now()
+        session.delete("t", recursive=True)
+        session.publish()
+        restore = pool.submit(cluster.run, "arden", "restore", f"{container}/t", "--at", then)
+        while not (session.exists("t") or restore.done()):
+            pass
+        session.put("t/19999", b"new")
+        restore.result()
+        session.wait_for(session.site_token())
+        assert session.get("t/19999") == b"new"
 
 
 def test_an_administrator_clears_one_path(cluster, container):

@@ -33,9 +33,9 @@ pub fn sides(walk: &mut Walk) -> Result<Vec<Step>> {
         }
         let others =
             later.get(&(site_of(&step), step.position.lane.is_bulk())).map_or(&[][..], Vec::as_slice);
+        // A journal or a temporary file, which each has removed again, is no loss to either.
         if let Some(&(_, other)) = others.get(others.partition_point(|&(seen, _)| seen >= step.key.time))
-// A journal or a temporary file, which each has removed again, is no loss to either.
-&& ![step, other].iter().all(|it| removers.contains(&it.key.session))
+            && ![step, other].iter().all(|it| removers.contains(&it.key.session))
         {
             sides.extend(sides.is_empty().then_some(other));
             sides.extend(sides.iter().all(|it| site_of(it) != site_of(&step)).then_some(step));
@@ -54,6 +54,29 @@ pub fn sides(walk: &mut Walk) -> Result<Vec<Step>> {
         }
     }
     Ok(sides)
+}
+
+/// Moves each side on to the last append that its site added before anything else followed the conflict.
+/// Appends do not tell what they had seen, and it is better that a side has one too many.
+pub fn add_appends(sides: &mut [Step], mut walk: Walk) -> Result<()> {
+    let Some(&newest) = sides.first() else { return Ok(()) };
+    let (mut appends, mut sides) = (BTreeMap::new(), sides.iter_mut().peekable());
+    while sides.peek().is_some()
+        && let Some(Met { step, .. }) = walk.next()?
+    {
+        let site = step.position.lane.author().site;
+        if let Some(side) = sides.next_if(|side| side.key == step.key) {
+            *side = appends.remove(&site).unwrap_or(step);
+            continue;
+        }
+        match step.action {
+            Action::Append => _ = appends.entry(site).or_insert(step),
+            Action::Attributes => {}
+            _ if step.key > newest.key => appends.clear(),
+            _ => _ = appends.remove(&site),
+        }
+    }
+    Ok(())
 }
 
 /// The paths that two sites have written, so that the status can count conflicts without reading all others. Those whose

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use plait_client::{Error, Moment, Result};
+use plait_model::history::Action;
 use plait_model::{NodeId, Path, SiteId, Time};
 
 use crate::Sim;
@@ -58,7 +59,10 @@ impl Sim {
             let client = self.open(self.any_node_of(site)).await?;
             for conflict in client.session.latest().conflicts().await? {
                 let [.., earlier, later] = &conflict.sides[..] else { panic!("history: {conflict:?}") };
-                self.world().oracle.check_conflict(&conflict.path, [earlier.time, later.time]);
+                // A side's last appends may have come after the conflict.
+                if ![earlier.action, later.action].contains(&Action::Append) {
+                    self.world().oracle.check_conflict(&conflict.path, [earlier.time, later.time]);
+                }
             }
             Ok(())
         };

@@ -1,6 +1,6 @@
 //! Brings back what a container had at an earlier time. It copies the bytes, since history may free them at any moment.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Mutex;
 
 use futures::{StreamExt, TryStreamExt, future};
@@ -27,13 +27,15 @@ struct Notes {
     linked: HashMap<u64, Vec<Stat>>,
     /// Their other names, each after the first.
     links: Vec<(Path, Path)>,
+    /// The wanted paths at which somebody else has made a file since.
+    taken: BTreeSet<Path>,
 }
 
 struct Restoring<'a> {
     past: &'a Reader,
     session: Session,
     overwrites: bool,
-    /// Nothing is left of the tree, so no path takes a look-up.
+    /// Nothing was left of the tree, so all of it is wanted.
     is_gone: bool,
     progress: &'a Progress,
     notes: Mutex<Notes>,
@@ -128,11 +130,33 @@ impl Restoring<'_> {
         first.map(|first| links.push((first, file.path.clone()))).is_some()
     }
 
+    /// Looks again, just before the puts: copying a tree can take hours.
+    async fn taken_meanwhile(&self, files: Vec<&Stat>) -> Result<BTreeSet<Path>> {
+        let mut taken = BTreeSet::new();
+        if self.overwrites || files.is_empty() {
+            return Ok(taken);
+        }
+        let paths: Vec<_> = files.iter().map(|stat| stat.path.clone()).collect();
+        let places = self.session.look_up(paths, Last::Keep).await?;
+        for (old, place) in files.into_iter().zip(places) {
+            match occupant(&old.path, place).and_then(|now| self.replaces(old, now)) {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(error) => self.progress.settle(Err(error))?,
+            }
+            taken.insert(old.path.clone());
+        }
+        self.notes().taken.extend(taken.iter().cloned());
+        Ok(taken)
+    }
+
     async fn copy(&self, work: Work<Stat>) -> Result<()> {
         let mut queued = Vec::new();
         match work {
             Work::Batch(batch) => {
-                let files = batch::fetch(self.past, batch).await?;
+                let mut files = batch::fetch(self.past, batch).await?;
+                let taken = self.taken_meanwhile(files.iter().map(|(stat, _)| stat).collect()).await?;
+                files.retain(|(stat, _)| !taken.contains(&stat.path));
                 let prepare =
                     move || Vec::from_iter(files.into_iter().map(|(stat, data)| (stat, Prepared::new(data))));
                 for (stat, data) in blocking(prepare).await {
@@ -151,7 +175,9 @@ impl Restoring<'_> {
                     self.progress.add_bytes(chunk.len());
                     upload.write(chunk).await?;
                 }
-                queued.push(upload.commit(&stat.path, Write::Put(stat.attrs())).await?);
+                if self.taken_meanwhile(vec![&stat]).await?.is_empty() {
+                    queued.push(upload.commit(&stat.path, Write::Put(stat.attrs())).await?);
+                }
             }
         }
         future::try_join_all(queued).await?.into_iter().try_for_each(|()| self.count())
@@ -165,6 +191,13 @@ impl Restoring<'_> {
     async fn finish(&self) -> Result<Restored> {
         let links = std::mem::take(&mut self.notes().links);
         for (first, name) in links {
+            if self.notes().taken.contains(&first) {
+                let why = format!(
+                    "{name:?} was a link to {first:?}, which has just been made anew; restore it again"
+                );
+                self.progress.settle(Err(Error::Invalid(why).into()))?;
+                continue;
+            }
             self.session.link_checked(first, name, |_| Ok(())).await?;
             self.count()?;
         }

@@ -65,7 +65,14 @@ pub fn answer(now: Reader, container: &Container, query: &HistoryQuery, reach: &
         pager.looked(&[]);
         let mut walk = Walk::new(cursor, name, now.sight, reach(name));
         let (steps, rest) = match query {
-            HistoryQuery::Conflicts { .. } => (conflicts::sides(&mut walk)?, None),
+            HistoryQuery::Conflicts { .. } => {
+                let mut sides = conflicts::sides(&mut walk)?;
+                if !sides.is_empty() {
+                    let cursor = &mut Cursor::name(now.table, name)?;
+                    conflicts::add_appends(&mut sides, Walk::new(cursor, name, now.sight, walk.reach))?;
+                }
+                (sides, None)
+            }
             _ => latest(walk, EACH)?,
         };
         if !steps.is_empty() {

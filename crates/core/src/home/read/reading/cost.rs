@@ -1,6 +1,7 @@
 //! About how much memory a read takes at each of its steps.
 
 use plait_model::change::meta_bytes;
+use plait_model::history::HistoryQuery;
 use plait_model::lost::LostQuery;
 use plait_model::query::{Found, Growth};
 use plait_model::{Block, Piece};
@@ -34,7 +35,8 @@ impl Reading {
             Read::List { .. } | Read::Changes { since: None, .. } | Read::Changes { after: Some(_), .. } => {
                 Cost { look_ups: 0, bytes: PAGE }
             }
-            Read::Lost(LostQuery::Unsaved { .. } | LostQuery::Hidden { .. }) => {
+            Read::Lost(LostQuery::Unsaved { .. } | LostQuery::Hidden { .. })
+            | Read::History(HistoryQuery::Below { .. } | HistoryQuery::Conflicts { .. }) => {
                 Cost { look_ups: 0, bytes: PAGE }
             }
             _ => Cost::default(),
@@ -67,6 +69,7 @@ pub fn cost_of_sending(reply: &Reply) -> usize {
         Value::Grew { data, .. } => data.len(),
         Value::List(pages) => pages.encoded_len(),
         Value::Lost(pages) => pages.encoded_len(),
+        Value::History(pages) => pages.encoded_len(),
         Value::Changes(pages) => pages.encoded_len(),
         Value::Layout(Some(file)) => size_of_val(&file.pieces[..]),
         _ => 0,

@@ -1,0 +1,83 @@
+# History
+
+The [manual](../docs/history.md) says what it does. This is why it is built so, and what it costs.
+
+## Keeping the past
+
+The index already has every record until [the floor](floor.md) passes it, and a file is the fold of its records. So the state as of a time is the same fold without the records stamped
+later, and all that history needs is to keep records and bytes for longer.
+
+| Way | For | Against |
+| --- | --- | --- |
+| A longer retention window | No new code | The window is a promise. It cannot give way to a full disk, or differ by container, and flushes and repairs would wait for dead versions. |
+| A snapshot every hour | Snapshots exist | It loses what lived for under an hour, and says nothing of who changed what. |
+| Stored cuts | Each state is one that the site showed | A log of cuts to keep and replicate, and the same time means another state at each site. |
+| **A second floor, which is a time for each container** | Any moment; the same answer at each settled site | A second judgement in each sweep. |
+
+Only the last was built. What the first floor would free and the second keeps is *archived*: a node that has it keeps it, and nobody seeks it. So history changes neither what counts as a copy nor what
+a flush needs. The second floor moves by marks of elapsed time, so a clock that jumps frees nothing. A read of the past holds no lease, and the index refuses it if it may have pruned a record that it needs.
+
+A path with a long past is judged again in each sweep until that past has expired.
+
+## Giving way
+
+History takes at most half of the room that would be free without it, beyond a reserve. The first rule gave way only once the store called its room scarce. That is too late, since freeing takes a sweep.
+A disk that fills all the same gives up everything, and writes are retried meanwhile.
+
+## Conflicts
+
+Two writes conflict if neither had seen the other, which the index did not know. Now each record that replaces or changes bytes says how far its site's view lagged behind each other site,
+once for shared lanes and once for bulk lanes. The same figures tell `--side` what to leave out.
+
+| Instead | Why not |
+| --- | --- |
+| Each chunk's dependencies in the index | They are large, and name only what is new to the session. |
+| The order of arrival | It differs by site and by replica, and a rebuilt index has forgotten it. |
+| A log of cuts | As above. |
+| One watermark for all sites | One slow lane makes writes in turn look like conflicts. |
+
+The simulation found two kinds of false conflict. A cutter that took over another's cut did not count it as seen (seeds 990 and 993 at `da1323f7`), which is mended. And a node cannot tell what an early
+session has seen at another (868 and 1195), so the oracle checks no conflicts in runs with early sessions. SQLite showed a third: both sites make and remove `db-journal`, which is now left out.
+
+Appends carry no lags. A side therefore takes in all of its site's appends up to the next other change. Without them, `: >f; echo x >>f` had an empty file for its side.
+
+## Readers' leases
+
+A view that is opened with read-only credentials holds back the second floor of its own container, and no longer the site's floor. A writer's view still holds the floor, since a rename or copy can
+name the bytes that it shows, and those must be sought and copied.
+
+## Restoring
+
+It copies bytes, and does not name the old blocks as a copy does: archived blocks have no promise of copies, and may give way at any moment. It first looked once whether the tree was gone, and so replaced
+files that jobs made while it ran. Now it looks again before each batch. It takes no claims, so a moment remains in which it can replace a new file.
+
+## Costs
+
+The hand-off, in server processor seconds, on one idle machine of 32 cores: `da1323f7` against the same with history's work taken out, four runs of each in turn. 192 writers of 4 KiB, and a window of 2 s.
+
+| | Without | With | Medians | WAN bytes |
+| --- | --- | --- | ---: | ---: |
+| 40,000 files a second | 156.9, 119.3, 123.3, 120.6 | 124.8, 118.2, 125.3, 132.3 | +2.5% | +0.2% |
+| `--workflow`, 8,000 a second | 133.6, 133.0, 136.0, 132.9 | 129.8, 128.8, 134.1, 133.4 | -1.3% | +0.4% |
+
+The first row's noise is larger than its difference. The rest are single runs of a development build on a busy machine.
+
+| | Without | With |
+| --- | ---: | ---: |
+| Listing a folder with 200,000 deleted names | 1.8 ms | 1.4 ms |
+| Listing 2,000 files of 200 versions each | 13 ms | **24 ms** |
+| `ls -r` over a million deleted files, the first time | 1.23 s | 1.19 s |
+| `history` of 2,001,001 changes | | 6.8 s |
+| Restoring a million files at another site, with a node down, before the second look was added | | 13.4 s |
+
+Files with many versions list more slowly, since each name takes a seek past its old records. A table of their own for archived records would end that.
+
+## Checks
+
+At the end of a seed each site is read as of earlier times, and compared with the oracle's fold. Of the planted mistakes, freeing the bytes that history keeps fails seed 0, and pruning what was there
+at the second floor fails seed 41.
+
+## Not done: finding
+
+`du`, `find` and a listing of containers. The design is a query that each shard answers by walking its own names, with the filter and the sums at the index, in pages as for `conflicts`.
+That reads every name. Ten million files a second would probably need sums that are kept by directory.
