@@ -98,6 +98,9 @@ Replicas from before 0.9.0 get the rows of old logs only when they are rebuilt.
   lists for ended lanes. Leaving out all beyond the cut would need no argument, and would also drop bytes that the site has behind a gap.
 - Unsaved files were read from the view alone, so one in a held log was not listed. It still counts against no quota, like the rest of that log.
 
+One more void write left the list: it had lost to a rewrite, its writer then truncated the file, and a rename followed. The rename admits that writer's writes, so the write passed for one that it
+had taken along. Now a rename that has seen the rewrite takes none. Seed 78 at `e09dba67` led to it.
+
 ## Still open
 
 - A put that arrives later than freeing can add to an entry a write that had shown and was freed. The copy then fails. Dismissing the entry's id with that write's time in it leaves the rest.

@@ -85,10 +85,14 @@ At `a720105d`, none of 300 seeds from 1,000,000,000 failed, and one of 900 from 
 | --- | --- |
 | 6000584 | A read times out on a destroyed site's bytes, of which the reader's site has no copy, while the third site is cut off. Its disks are small. Partly traced. |
 
-At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four causes were traced, and this one is left:
+At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four causes were traced, and are mended. These have failed since:
 
-| Seed | What fails | To try |
-| --- | --- | --- |
+| Seed | What fails |
+| --- | --- |
+| 76 at `a00f0076` | Full sites hold back a late rename, so the floor cannot pass and the check of room fails. Partly traced. |
+| 110 at `a00f0076` | An early session is ended. Not traced. |
+| 516 at `da1323f7` | A dismissed void write keeps its 4 bytes. Its file's beginning was declared lost, and nothing has ended the path. |
+| 723, 1186 at `da1323f7`; 389 at `764812ef` | A hand-off times out. Not traced. |
 
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use plait_model::history::{AsOf, History};
-use plait_model::query::{Detail, Found, Query};
+use plait_model::query::{Detail, Found, Query, Stat};
 use plait_model::usage::Region;
 use plait_model::{Change, LaneId, Ranges, Retained, Time};
 use proptest::prelude::*;
@@ -11,7 +11,7 @@ use rand::prelude::*;
 
 use super::model::{PATHS, World};
 use super::reclaim::retained;
-use super::rig::{self, Asker, Script, bytes, data, put};
+use super::rig::{self, Asker, Byte, Script, bytes, data, put};
 use crate::Replica;
 
 /// What the site needs, and all that it keeps.
@@ -28,9 +28,25 @@ fn surveyed(replica: &Replica, by: &Arc<Retained>, reach: Time) -> [Ranges; 2] {
     })
 }
 
-fn file(path: &str, time: Time) -> Query {
-    let query = Query::File { path: rig::path(path), detail: Detail::Range { offset: 0, len: u64::MAX } };
+fn file(path: &str, time: Time, offset: u64) -> Query {
+    let query = Query::File { path: rig::path(path), detail: Detail::Range { offset, len: u64::MAX } };
     Query::AsOf(AsOf { time, side: None }, query.into())
+}
+
+/// One answer may end anywhere, so it takes several.
+fn whole_file(asker: Asker, path: &str, time: Time) -> Option<(Stat, Vec<Byte>)> {
+    let mut all = Vec::new();
+    loop {
+        let Found::File { file, .. } = asker.ask(file(path, time, all.len() as u64)).found else {
+            panic!("it has expired")
+        };
+        let file = file?;
+        all.extend(bytes(&file.pieces));
+        if all.len() as u64 >= file.stat.size {
+            return Some((file.stat, all));
+        }
+        assert!(!file.pieces.is_empty());
+    }
 }
 
 #[test]
@@ -41,7 +57,7 @@ fn a_view_that_lacks_what_has_superseded_its_files_expires() {
     script.write(1, 2, "f", Change::Delete);
     for (reach, has_expired) in [(1, false), (2, true)] {
         surveyed(&script.replica, &retained(&script.cut, &[]), reach);
-        let found = Asker { view: view.clone().into(), ..script.now() }.ask(file("f", 5)).found;
+        let found = Asker { view: view.clone().into(), ..script.now() }.ask(file("f", 5, 0)).found;
         assert!(if has_expired {
             found == Found::Expired
         } else {
@@ -74,12 +90,12 @@ proptest! {
             let time = reach.max(*times.choose(&mut rng).unwrap());
             for path in PATHS {
                 let [found, due] = [&pruned, &whole.checkpoint_copy()].map(|replica| {
-                    Asker { replica, view: last.clone().into(), since: None, lost: &[] }.ask(file(path, time)).found
+                    whole_file(Asker { replica, view: last.clone().into(), since: None, lost: &[] }, path, time)
                 });
                 assert_eq!(found, due);
-                let Found::File { file: Some(file), .. } = found else { continue };
-                assert!(file.stat.last.unwrap().time <= time);
-                assert!(bytes(&file.pieces).into_iter().flatten().all(|(block, _)| kept.covers(&(block..block + 1))));
+                let Some((stat, bytes)) = found else { continue };
+                assert!(stat.last.unwrap().time <= time);
+                assert!(bytes.into_iter().flatten().all(|(block, _)| kept.covers(&(block..block + 1))));
                 // The present shares the summaries that this has left.
                 let [present, due] = [&pruned, &whole].map(|replica| {
                     Asker { replica, view: last.clone().into(), since: None, lost: &[] }.blocks(path)
