@@ -52,6 +52,16 @@ p99s of the variants cannot be ranked. The medians and the processor time can.
 We expected a shorter beat to shorten the tail. It does not, even for the bare path: the tail is the hosts' stalls. The least mean is half a beat, the generator's 1.1 ms and
 a seal of about 4 ms, or 8 ms at a 6 ms beat, against 9.6 measured. The bare path also asks a second partner after 6 ms, which Plait [does not](slow-partners.md).
 
+On quiet hosts, one run each of 25 s, and of 10 s for the bare path:
+
+| Build | Acknowledgement p50, p99, ms | Node's CPU for a write, µs |
+| --- | --- | --- |
+| Two seals, an 8 ms beat, one thread | 9.7, 22.8 | 176 |
+| One seal, a 4 ms beat, a thread for bulk links | 7.0, 13.2 | 234 |
+| The bare path | 4.4, 10.6 | |
+
+So the processor time was not won back. By the first table, the 6 ms beat returns about 30 µs, and the second thread costs about 20.
+
 ## The beat
 
 It went by the node's own share of its machine, so a node on a large, idle server waited 8 ms. It is now limited by the machine's idle cores: 8 ms with one, 6 ms with two, as in

@@ -75,6 +75,45 @@ fn torn_writes_at_the_partner_raise_no_alarm() {
 }
 
 #[test]
+fn torn_writes_at_the_author_raise_no_alarm() {
+    for count in [3, 4, 5] {
+        case(&[THREE], async move |sim| {
+            let clients = writers::<5>(sim).await;
+            sim.world().lose(|_, _, _| true);
+            sim.world().change(HOME, |it| it.sync = ms(500));
+            start_puts(sim, &clients[..count]).await;
+            clients.iter().for_each(Client::kill);
+            (0..3).for_each(|number| sim.world().end_process(node(0, number), Crash::TornWrites));
+            sim.heal_everything();
+            sim.sleep(AGES * 2).await;
+            assert_eq!(sim.status_of(HOME.site).await.unwrap().missing, []);
+        });
+    }
+}
+
+#[test]
+fn a_batch_that_is_full_before_the_last_is_synced_still_exposes_a_gap() {
+    unsettled_case(&[THREE], async |sim| {
+        let clients @ [first, others @ ..] = &writers::<7>(sim).await;
+        stop_publishing(sim);
+        sim.world().change(HOME, |it| it.sync = ms(100));
+        let mut puts = vec![first.start("gap", Effect::Put("rots".into())).await.unwrap()];
+        sim.sleep(ms(4)).await;
+        for (file, client) in (0..).zip(others) {
+            let put = Effect::Put(noise(file, 200_000).into());
+            puts.push(client.start(&format!("behind{file}"), put).await.unwrap());
+        }
+        for put in puts {
+            put.acknowledged().await.unwrap();
+        }
+        clients.iter().for_each(Client::kill);
+        let rotten = batches(sim, PARTNER)[0];
+        sim.world().damage_the_batch(PARTNER, rotten);
+        assert!(raises_an_alarm(sim).await, "an acknowledged write is hidden without an alarm");
+    });
+}
+
+#[test]
 fn a_copy_that_reaches_no_partner_raises_no_alarm() {
     case(&[THREE], async |sim| {
         let clients = writers::<3>(sim).await;
