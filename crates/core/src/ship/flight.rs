@@ -43,24 +43,6 @@ struct Sent {
     range: Range<Offset>,
     at: Now,
     stripe: usize,
-    /// What had been confirmed when it left.
-    after: Confirmed,
-}
-
-/// All bytes so far, and when the last run of them was sent and confirmed.
-#[derive(Clone, Copy, Default)]
-struct Confirmed {
-    bytes: u64,
-    sent: Now,
-    at: Now,
-}
-
-impl Confirmed {
-    /// In bytes a second. Runs that waited behind a lost packet are confirmed together, so it is never more than was sent.
-    fn rate_since(self, earlier: Self) -> f64 {
-        let time = (self.at - earlier.at).max(self.sent.saturating_sub(earlier.sent)).max(SLACK);
-        (self.bytes - earlier.bytes) as f64 / time.as_secs_f64()
-    }
 }
 
 /// One connection's part.
@@ -85,7 +67,6 @@ pub struct Flight {
     pub rate: f64,
     pub peak: f64,
     confirmed_at: Now,
-    confirmed: Confirmed,
     /// Bytes that were overdue at the last confirmation.
     pub overdue: u64,
 }
@@ -97,39 +78,30 @@ impl Flight {
         let wait = |&it: &usize| self.stripes[it].load as f64 / (self.stripes[it].rate + least);
         let stripe = (0..=self.extra_stripes).min_by(|a, b| wait(a).total_cmp(&wait(b))).unwrap_or(0);
         self.stripes[stripe].load += range.end - range.start;
-        if self.runs.is_empty() {
-            (self.confirmed.sent, self.confirmed.at) = (now, now);
-        }
-        self.runs.push_back(Sent { range, at: now, stripe, after: self.confirmed });
+        self.runs.push_back(Sent { range, at: now, stripe });
         stripe
     }
 
     /// The puller has all before `next`, and the runs that start at `early`. Gives the time that the oldest of them took.
     pub fn confirm(&mut self, now: Now, link: &mut Link, next: Offset, early: &[Offset]) -> Option<Duration> {
-        let (mut longest, mut shortest, mut latest_rate) = (None, None, 0.0);
-        self.runs.retain(|Sent { range, at, stripe, after }| {
+        let mut longest = None;
+        self.runs.retain(|Sent { range, at, stripe }| {
             let arrived = range.end <= next || early.binary_search(&range.start).is_ok();
             if arrived {
                 self.stripes[*stripe].load -= range.end - range.start;
                 self.stripes[*stripe].confirmed.count(range.end - range.start);
                 link.confirmed_after(now - *at);
-                let bytes = self.confirmed.bytes + range.end - range.start;
-                self.confirmed = Confirmed { bytes, sent: *at, at: now };
-                latest_rate = self.confirmed.rate_since(*after);
-                (longest, shortest) = (longest.or(Some(now - *at)), Some(now - *at));
+                longest.get_or_insert(now - *at);
             }
             !arrived
         });
         self.stripes.iter_mut().for_each(|stripe| stripe.rate = stripe.confirmed.per_second(now));
         self.rate = self.stripes.iter().map(|stripe| stripe.rate).sum();
         let elapsed = now - std::mem::replace(&mut self.confirmed_at, now);
-        self.peak = self.rate.max(latest_rate).max(self.peak / (1.0 + elapsed.as_secs_f64() / PEAK_LASTS));
+        self.peak = self.rate.max(self.peak / (1.0 + elapsed.as_secs_f64() / PEAK_LASTS));
         let overdue = self.runs.iter().take_while(|run| now > run.at + link.round_trip() + OVERDUE);
         self.overdue = overdue.map(|run| run.range.end - run.range.start).sum();
-        // A lost packet delays only the runs of one round trip, and a queue delays all.
-        if shortest.is_some_and(|time| time > link.round_trip() + OVERDUE)
-            || self.runs.front().is_some_and(|run| now > run.at + 3 * link.round_trip() + OVERDUE)
-        {
+        if self.overdue > 0 {
             link.note_queue(now);
         }
         self.restripe(now, link);
@@ -141,7 +113,7 @@ impl Flight {
         let queues = self.runs.front().is_some_and(|run| now > run.at + link.round_trip() + SLACK / 2);
         let promising = self.peak > GAIN * peak_then || now > since + RETRY_AFTER;
         let each = self.peak / (1 + self.extra_stripes) as f64;
-        let load = self.rate / (1 + self.extra_stripes) as f64 * link.round_trip().as_secs_f64();
+        let load = each * link.round_trip().as_secs_f64();
         let has_spare = self.opened.0 > self.extra_stripes + 1
             || (self.opened.0 > self.extra_stripes && now > self.opened.1 + OPENING * link.round_trip());
         let is_short = (queues && promising) || (has_spare && load > FULL_STRIPE);
