@@ -87,3 +87,6 @@ Two single nodes could still slow a whole site.
   did not gain: 1,141 and 1,183 against 1,290 and 1,099. Those runs had the next change too.
 - **The cutter** now lays down its job if it stays swamped after it has lost its copies and writers. Its own work might be what swamps it, and would swamp the next.
   So it does that only for long waits, and not soon after another change of cutter.
+
+150 real nodes, 50 to a site, then shared one 32-core machine with 1,800 writers at 30,000 writes a second, which left under one core idle. In three runs of 10 s, visibility p99 was
+1,221, 791 and 416 ms, and the worst 1.8 s. Acknowledgement p99 was 496, 348 and 115 ms. Every stage slowed together, and none fell further and further behind.

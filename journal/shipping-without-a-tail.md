@@ -69,3 +69,16 @@ The brakes hold. These ran side by side on one 32-core machine, with windows of 
 A new load's first writes took 0.7 s, and under loss the backlog lasted for five. The guess was slow start. `ss` showed a connection that had waited 276 ms for the *receiver's* window,
 though its buffer was 8 MiB. A connection offers its listener's 64 KiB until large packets come. The listener now has a larger buffer, which took the single connection's
 worst early delay from 458 to 239 ms. Twice as much gained nothing.
+
+A second guess was the stream's own window, which follows an average over half a second, and shrinks for ten after one late run. `5f9b9b2a` opened it by the latest round
+trip, and told a lost packet from a queue. Two sites of three nodes ran over real TCP with 150 ms, on an idle machine. The figures are the worst second's visibility p99 in ms,
+among the first two seconds of a load.
+
+| | Before | **The listener's window** | And `5f9b9b2a` |
+| --- | --- | --- | --- |
+| 11.5 MB/s a lane, 0.1% loss | 688 · 590 · 786 | 360 · 377 · 344 | 377 · 410 · 295 |
+| 1% loss | 983 · 1,311 · 950 | 492 · 426 · 475 | 819 · 754 · 393 |
+| 21 MB/s, 1% loss | 1,442 · 1,507 · 1,901 | not run | 1,180 · 1,049 · 1,638 |
+| p99 of a whole run beside six hogs, on an emulated thin link | 1,630 · 1,548 · 1,745 | not run | 1,671 · 4,489 · 2,114 |
+
+So it was removed. A lane that jumps from nothing to 21 MB/s under 1% loss is probably still late for two or three seconds.
