@@ -57,13 +57,7 @@ impl Link {
         let ((messages, receiver), queued) = (mpsc::unbounded_channel(), Arc::new(AtomicUsize::new(0)));
         let (way, sent) =
             (Way::to(to, router), (to.site != router.me.site).then(|| COUNTERS.wan_bytes(to.site)));
-        let queue = Queue {
-            receiver,
-            queued: queued.clone(),
-            sent,
-            is_bulk: to.site != router.me.site || channel == Channel::Bulk,
-            spread: None,
-        };
+        let queue = Queue { receiver, queued: queued.clone(), sent };
         threads.spawn_link(to, channel, deliver(router.clone(), to, way.hops.clone(), queue));
         Self { way, messages, queued }
     }
@@ -118,30 +112,6 @@ struct Queue {
     queued: Arc<AtomicUsize>,
     /// Counts the bytes of a link to another site.
     sent: Option<Counter>,
-    is_bulk: bool,
-    spread: Option<Spread>,
-}
-
-/// Has the kernel space a bulk link's packets, so that a copy or a confirmation never queues behind a whole run.
-struct Spread {
-    pacer: Box<dyn Fn(i32) + Send + Sync>,
-    times: f64,
-    /// Bytes a second, over about the last half second.
-    rate: f64,
-    at: std::time::Instant,
-    set: f64,
-}
-
-impl Spread {
-    fn sending(&mut self, bytes: f64, queued: f64) {
-        let elapsed = std::mem::replace(&mut self.at, std::time::Instant::now()).elapsed().as_secs_f64();
-        self.rate = (self.rate * 0.5 + bytes) / (0.5 + elapsed);
-        let wanted = (self.rate * self.times).max((queued + bytes) / 0.1).clamp(8e6, 2e9);
-        if !(0.85..1.15).contains(&(wanted / self.set)) {
-            self.set = wanted;
-            (self.pacer)(wanted as i32);
-        }
-    }
 }
 
 impl Queue {
@@ -173,7 +143,6 @@ async fn deliver(router: Arc<Router>, node: NodeId, hops: Vec<Hop>, mut queue: Q
             tracing::warn!(%node, ?hops, %error, "a node's credentials do not match this one's");
         }
         tracing::debug!(%node, ?hops, %error, "lost a connection");
-        queue.spread = None;
         while queue.ready().is_some() {}
         sleep(REDIAL_AFTER).await;
     }
@@ -181,14 +150,6 @@ async fn deliver(router: Arc<Router>, node: NodeId, hops: Vec<Hop>, mut queue: Q
 
 /// `Ok` once the link is no longer wanted.
 async fn carry(stream: tls::Stream, opening: Opening, first: Message, queue: &mut Queue) -> io::Result<()> {
-    let times = queue.is_bulk.then_some(3.0);
-    queue.spread = times.map(|times| Spread {
-        pacer: stream.pacer(),
-        times,
-        rate: 0.0,
-        at: std::time::Instant::now(),
-        set: 2e9,
-    });
     let (mut input, output) = tokio::io::split(stream);
     let version = if matches!(first, Message::Lasting(_)) { lasting::VERSION } else { wire::VERSION };
     let ended = async {
@@ -223,7 +184,6 @@ async fn send_all(
             next = output.has_room().then(|| queue.ready()).flatten();
         }
         let bytes = output.pending() as u64;
-        queue.spread.iter_mut().for_each(|it| it.sending(bytes as f64, queue.queued.load(Relaxed) as f64));
         output.flush().await?;
         queue.sent.iter().for_each(|sent| _ = sent.inc_by(bytes));
         next = queue.next().await;

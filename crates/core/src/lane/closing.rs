@@ -8,7 +8,7 @@ use crate::state::beat::next_batch;
 use crate::state::pace::Pacer;
 
 /// So many batches may be unsealed, so that one slow seal does not hold up the next.
-const IN_FLIGHT: usize = 1;
+const IN_FLIGHT: usize = 6;
 /// Awaited writes may close three batches ahead of each beat, but one in this time at most. For a moment they may close more.
 const EARLY_EVERY: Duration = ms(1);
 

@@ -73,11 +73,6 @@ impl Stream {
         &self.1.holder.credential
     }
 
-    /// Sets the bytes a second at which the socket sends.
-    pub fn pacer(&self) -> Box<dyn Fn(i32) + Send + Sync> {
-        self.0.get_ref().0.pacer()
-    }
-
     pub fn is_http(&self) -> bool {
         self.0.get_ref().1.alpn_protocol() == Some(HTTP)
     }

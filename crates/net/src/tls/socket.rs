@@ -116,13 +116,6 @@ impl Socket {
         self.congestion = Congestion::choose(&self.watched.socket, cross_site);
     }
 
-    pub fn pacer(&self) -> Box<dyn Fn(i32) + Send + Sync> {
-        let socket = self.watched.socket.try_clone();
-        Box::new(move |rate| {
-            socket.iter().for_each(|it| advise(it, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate))
-        })
-    }
-
     /// Prepares for bulk traffic.
     pub fn link_nodes(&mut self, read_size: usize) {
         (self.kind, self.read_size) = (Kind::Link, read_size);
