@@ -30,7 +30,7 @@ One alarm is new: a batch that only its author had synced rots there, and the ne
 | --- | --- |
 | Acknowledge at once, and write the later batch anyway | On paper. A power cut in those milliseconds leaves no evidence. |
 | Write batches together, and drop at a start what follows a torn one | On paper. It cannot be told from one that rotted, so acknowledged writes would go. |
-| One batch in flight, with bulk sockets paced by the kernel | Built, and in the table. Pacing made other sites' lanes take 93 ms to seal at p99, against about 30. |
+| One batch in flight, with bulk sockets paced by the kernel | In the table, and in commit `330d956e`. Pacing made other sites' lanes take 93 ms to seal at p99, against about 30. |
 | **Each disk syncs in order** | Chosen. |
 
 Fifteen four-core machines, 3,000 writes a second each, for 20 s. **Each row is one run**, on hosts that took 3 to 55% of a core from the median machine, so the
@@ -59,6 +59,8 @@ On quiet hosts, one run each of 25 s, and of 10 s for the bare path:
 | Two seals, an 8 ms beat, one thread | 9.7, 22.8 | 176 |
 | One seal, a 4 ms beat, a thread for bulk links | 7.0, 13.2 | 234 |
 | The bare path | 4.4, 10.6 | |
+
+On busy hosts, with the beat below, 60 s gave a p99 of 49 ms against the bare path's 19, for 184 µs. A stall of either disk still holds a write up, and one of the author's delays the next batch.
 
 So the processor time was not won back. By the first table, the 6 ms beat returns about 30 µs, and the second thread costs about 20.
 
