@@ -105,7 +105,7 @@ impl Stream {
         let Some(flight) = &mut self.flight else { return };
         let now = cx.now();
         if let Some(time) = flight.confirm(now, cx.wan_mut().link(self.to.site), pull.from, &pull.early) {
-            cx.stages_mut().ship_confirm.record(time);
+            cx.note_confirmed(time);
         }
         let unopened = flight.stripe_to_open(now);
         if flight.overdue > 0 {
@@ -164,6 +164,12 @@ impl Stream {
         }
     }
 
+    fn time_unsent(&mut self, cx: &mut Context) {
+        if self.flight.is_some() {
+            cx.note_shipped(&mut self.unsent, self.at, self.head);
+        }
+    }
+
     /// Whether the stream goes on.
     fn advance(&mut self, cx: &mut Context, keeper: Option<&impl Head>) -> bool {
         if cx.now() > self.renewed + PAUSE_AFTER {
@@ -174,11 +180,9 @@ impl Stream {
         let is_live = keeper.is_some_and(|keeper| keeper.is_live(cx));
         let available = if self.to.site == cx.me().site && !is_live { held } else { held.min(sealed) };
         self.head = available;
+        self.time_unsent(cx);
         self.send_what_it_may(cx, keeper, available);
-        if self.flight.is_some() {
-            let now = cx.now();
-            self.unsent.advance(&mut cx.stages_mut().ship_wait, now, available, self.at);
-        }
+        self.time_unsent(cx);
         if let Some(flight) = &self.flight {
             let (class, is_own) = (self.class(cx), self.lane.author() == cx.me());
             let need = &mut cx.wan_mut().link(self.to.site).needs[class as usize];

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use plait_model::{LaneId, NodeId, Position, SiteId, codec};
+use plait_model::{LaneId, NodeId, Offset, Position, SiteId, codec};
 use plait_protocol::ms;
 use plait_protocol::wire::lasting::Lasting;
 use plait_protocol::wire::peer::{Channel, Errand, Message};
@@ -12,6 +12,7 @@ use plait_protocol::wire::wan::{Class, Ration};
 use super::context::Context;
 use super::io::Output;
 use super::rationing;
+use super::stages::Unpublished;
 
 /// Without fresh rations, a node keeps to an even share of each cap.
 const RATIONS_LAST: Duration = ms(2000);
@@ -100,6 +101,17 @@ impl Context {
             });
             self.set_rations(&even.collect::<Vec<_>>());
         }
+    }
+
+    /// A stream to another site has sent up to `at`, and could go as far as `head`.
+    pub fn note_shipped(&mut self, unsent: &mut Unpublished, at: Offset, head: Offset) {
+        let now = self.io.now;
+        unsent.advance(&mut self.stages_mut().ship_wait, now, head, at);
+    }
+
+    /// Another site has confirmed a run, this long after it was sent.
+    pub fn note_confirmed(&mut self, after: Duration) {
+        self.stages_mut().ship_confirm.record(after);
     }
 
     /// A reader at that site has waited too long for so many bytes.
