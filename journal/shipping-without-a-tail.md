@@ -81,4 +81,4 @@ among the first two seconds of a load.
 | 21 MB/s, 1% loss | 1,442 · 1,507 · 1,901 | not run | 1,180 · 1,049 · 1,638 |
 | p99 of a whole run beside six hogs, on an emulated thin link | 1,630 · 1,548 · 1,745 | not run | 1,671 · 4,489 · 2,114 |
 
-So it was removed. A lane that jumps from nothing to 21 MB/s under 1% loss is probably still late for two or three seconds.
+It gained nothing, so it was removed. The last row may not be its fault: the emulated link had got the wider window too, and no longer has it. A lane that jumps from nothing to 21 MB/s under 1% loss is probably still late for two or three seconds.

@@ -124,7 +124,7 @@ async fn carry(listener: TcpListener, target: String, ways: [Way; 2]) {
 }
 
 fn listen(address: SocketAddr) -> Result<TcpListener> {
-    tls::listen(address).with_context(|| format!("cannot listen on {address}"))
+    tls::listen_with_usual_window(address).with_context(|| format!("cannot listen on {address}"))
 }
 
 async fn accept(listener: &TcpListener) -> TcpStream {

@@ -114,6 +114,11 @@ impl AsyncWrite for Stream {
 /// Listens on `address`, even while connections of an earlier process linger there. `[::]` is every
 /// interface of both families, or of IPv4 on a kernel that has no other.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    listen_with_usual_window(address).inspect(socket::widen_first_windows)
+}
+
+/// For a caller that will shrink its connections' buffers. They would drop what a wider window had let in.
+pub fn listen_with_usual_window(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = match if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() } {
         Err(error)
             if error.raw_os_error() == Some(libc::EAFNOSUPPORT) && address.ip() == Ipv6Addr::UNSPECIFIED =>
@@ -127,7 +132,6 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     }
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket::widen_first_windows(&socket);
     socket.listen(BACKLOG)
 }
 
