@@ -18,6 +18,9 @@ const GAP: u8 = 20;
 const OVERLOADED: u8 = 90;
 /// A node's delay may be this much over the usual, and mean nothing.
 const NEGLIGIBLE: Duration = ms(5);
+/// A machine is starved if its host takes this percentage of the time that it wants, and so many points more than is usual.
+/// It waits often and briefly, which its delay hardly shows.
+const STARVED: (u8, u8) = (40, 25);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Strain {
@@ -70,14 +73,19 @@ pub fn ranking(cx: &Context, roster: &Roster) -> Vec<Strain> {
     let reports = roster.reports().filter(fit);
     let free = sorted(reports.clone().map(|(_, report)| report.space.free));
     let delays = sorted(reports.clone().map(|(_, report)| report.delay));
+    let thefts = sorted(reports.clone().map(|(_, report)| report.stolen));
     let strains = reports.map(|(node, report)| {
         // Of two, the better is the usual.
         let (usual_free, usual_delay) = (free[free.len() / 2], delays[(delays.len() - 1) / 2]);
         let slowness = shortfall((usual_delay + NEGLIGIBLE).as_nanos(), report.delay.as_nanos());
+        let is_starved =
+            report.stolen >= STARVED.0.max(thefts[(thefts.len() - 1) / 2].saturating_add(STARVED.1));
+        let slowness = if is_starved { slowness.max(STRAINED) } else { slowness };
+        let is_swamped = is_starved || (report.is_swamped && slowness >= STRAINED);
         let short = shortfall(report.space.free.into(), usual_free.into());
         let shortage = short + short / 2;
         let percent = report.busy.unwrap_or(0).max(shortage) + slowness;
-        Strain { node, percent, slowness, shortage, is_swamped: report.is_swamped && slowness >= STRAINED }
+        Strain { node, percent, slowness, shortage, is_swamped }
     });
     let mut strains: Vec<_> = strains.collect();
     strains.sort_by_key(|strain| Reverse(strain.percent));
