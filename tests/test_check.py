@@ -10,5 +10,5 @@ def test_open_files_names_and_locks_hold_while_nodes_die_and_holders_stall():
     done = run("check", "run", *options, code=None)
     report = done.stdout.decode()
     assert done.returncode == 0, done.stderr.decode() + report
-    for rule in "incarnation", "creators", "exclusive", "locks", "kept":
+    for rule in "incarnation", "creators", "exclusive", "locks", "kept", "close-to-open":
         assert re.search(rf"^  {rule} +[1-9]\d* +0$", report, re.MULTILINE), report

@@ -235,6 +235,10 @@ pub enum Contest {
     Synced { hold: Writer, since: Micros },
     /// It has appended this cell through an open file, which others may rename, and synced it.
     Appended { cell: Stamp },
+    /// It has appended a byte to a file that only grows, and synced it.
+    Tallied { path: String },
+    /// That file's size, by a `stat` that began at `since`.
+    Counted { path: String, size: u64, since: Micros },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -39,10 +39,11 @@ pub enum Rule {
     Exclusive,
     Locks,
     Kept,
+    CloseToOpen,
 }
 
 impl Rule {
-    pub const ALL: [(Rule, &str); 33] = [
+    pub const ALL: [(Rule, &str); 34] = [
         (Rule::Intact, "intact"),
         (Rule::Origin, "origin"),
         (Rule::OwnWrites, "own-writes"),
@@ -76,6 +77,7 @@ impl Rule {
         (Rule::Exclusive, "exclusive"),
         (Rule::Locks, "locks"),
         (Rule::Kept, "kept"),
+        (Rule::CloseToOpen, "close-to-open"),
     ];
 }
 

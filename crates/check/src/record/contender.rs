@@ -24,11 +24,16 @@ use crate::{Rule, log};
 /// More than any of these files grows to, and less than what one `read` takes from one view.
 const ONE_READ: usize = 256 << 10;
 
+/// So many directories share the appends that each mostly rests, and can be leased.
+const TALLIES: u32 = 8;
+
 type Role = fn(&mut Contender) -> io::Result<()>;
 
 /// Within a mount, two creators of a file or holders of an `fcntl` lock may mix, as on any file system. So each
 /// role has one program.
-const ROLES: [(&str, Role); 9] = [
+const ROLES: [(&str, Role); 11] = [
+    ("tally", Contender::tally),
+    ("count", Contender::count),
     ("creation", Contender::duel),
     ("replacement", Contender::replace_job),
     ("late write", Contender::outlive_job),
@@ -243,6 +248,38 @@ impl Contender {
             }
             Err(error) => Err(error),
         }
+    }
+
+    fn tally_at(&self, number: u32) -> String {
+        self.local("tallies", format_args!("{number}/tally"))
+    }
+
+    fn tally(&mut self) -> io::Result<()> {
+        self.pause(2000);
+        let number = self.rng.random_range(..TALLIES);
+        let path = self.tally_at(number);
+        let mut file = self.open(&path, File::options().append(true).create(true))?;
+        file.write_all(b"|").and_then(|()| file.sync_all())?;
+        self.log(Contest::Tallied { path })
+    }
+
+    /// Looks at the tallies again and again. Only the last look that found each size can be too old.
+    fn count(&mut self) -> io::Result<()> {
+        let mut last = std::collections::BTreeMap::new();
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_millis(500) {
+            for path in (0..TALLIES).map(|number| self.tally_at(number)) {
+                let since = log::now();
+                let size = match fs::metadata(self.dir.join(&path)) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => 0,
+                    found => found?.len(),
+                };
+                last.insert((path, size), since);
+            }
+            self.pause(5);
+        }
+        last.into_iter()
+            .try_for_each(|((path, size), since)| self.log(Contest::Counted { path, size, since }))
     }
 
     /// Under a lock, reads the last holder's stamp from a `ledger` and puts its own there.

@@ -22,6 +22,7 @@ pub fn check_contests(history: &History, destroyed: &[String], report: &mut Repo
     check_kept(history, destroyed, report);
     check_claims(history, report);
     check_locks(history, report);
+    check_tallies(history, report);
 }
 
 /// Every file is its creator's first cell, and then only cells that were meant for that same file.
@@ -171,6 +172,36 @@ fn check_claims(history: &History, report: &mut Report) {
         };
         report.count(Rule::Exclusive);
         complaint.into_iter().for_each(|text| report.violate(Rule::Exclusive, || text));
+    }
+}
+
+/// A `stat` has every append that any mount of the site had synced before it began.
+fn check_tallies(history: &History, report: &mut Report) {
+    let mut synced = BTreeMap::<_, Vec<_>>::new();
+    for (at, writer, contest) in &history.contests {
+        if let Contest::Tallied { path } = contest {
+            synced.entry((path, &history.sessions[writer].place)).or_default().push(*at);
+        }
+    }
+    synced.values_mut().for_each(|times| times.sort_unstable());
+    for (at, writer, contest) in &history.contests {
+        let (Contest::Counted { path, size, since }, place) = (contest, &history.sessions[writer].place)
+        else {
+            continue;
+        };
+        let Some(times) = synced
+            .get(&(path, place))
+            .filter(|times| times[0] < *since && !history.has_lapsed(place, times[0]..*at))
+        else {
+            continue;
+        };
+        let due = times.partition_point(|time| time < since) as u64;
+        report.count(Rule::CloseToOpen);
+        if *size < due {
+            report.violate(Rule::CloseToOpen, || {
+                format!("{path} had {size} bytes at {}, after {due} had been synced", seconds(*since))
+            });
+        }
     }
 }
 

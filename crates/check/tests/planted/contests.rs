@@ -154,3 +154,11 @@ fn a_restore_excuses_nothing_that_begins_after_it() {
         note(s, a, Contest::Saw { path: "jobs/1".into(), cells, is_final: false });
     });
 }
+
+#[test]
+fn a_stat_misses_what_another_mount_has_synced() {
+    catches(Rule::CloseToOpen, |s, [a, ..], bad| {
+        note(s, a, Contest::Tallied { path: "tally".into() });
+        note(s, a, Contest::Counted { path: "tally".into(), size: u64::from(!bad), since: now() + 1 });
+    });
+}

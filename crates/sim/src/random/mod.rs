@@ -5,6 +5,7 @@ mod changes;
 mod emphasis;
 mod eras;
 mod lasting;
+pub mod leasers;
 mod lockers;
 mod nemesis;
 mod policy;
@@ -87,7 +88,14 @@ pub fn run(seed: u64, trace: Trace) -> Record {
                 room::be_small(&stage).await
             }
         };
-        let faults = join(faults, sizes);
+        let caches = async {
+            if seed % 8 == 7 {
+                let sites = sim.world().sites();
+                let opened = |client: &crate::Client| stage.clients.borrow_mut().push(client.clone());
+                leasers::Leasers::run(&sim, sim.pick(&sites), || stage.is_on(), opened).await;
+            }
+        };
+        let faults = join(join(faults, sizes), caches);
         let (_, lockers, ..) =
             join5(join_all(actors), lockers::run(&stage), faults, backlog::run(&stage), policy::run(&stage))
                 .await;

@@ -23,6 +23,7 @@ mod old_disks;
 mod on_demand;
 mod operations;
 mod promises;
+mod read_leases;
 mod regressions;
 mod replicas;
 mod restarts;

@@ -1,0 +1,85 @@
+//! Read leases, through stopped holders and restarted voters.
+
+use std::cell::RefCell;
+
+use futures::future::{join, join_all};
+use plait_client::{Notice, Path, ReadLeases, Scope};
+use plait_model::SiteId;
+use plait_protocol::wire::read_leases::TERM;
+use plait_sim::node;
+use plait_sim::random::leasers::Leasers;
+
+use crate::restarts::restart_site;
+use crate::*;
+
+fn notice() -> Notice {
+    Notice { scope: Scope::entries(b"d"), path: Path::file("d/f").unwrap(), is_moved: true }
+}
+
+async fn try_to_hold(sim: &Sim) -> (Client, ReadLeases) {
+    let client = open(sim, sim.any_node_of(SiteId(0))).await;
+    client.get("d/f").await.unwrap();
+    let leases = ReadLeases::new(client.session.clone());
+    leases.take(notice().scope, async |_| ()).await.unwrap();
+    (client, leases)
+}
+
+async fn time_recall(sim: &Sim, writer: &Client) -> Duration {
+    writer.put("d/f", "new").await.unwrap();
+    let began = sim.now();
+    writer.session.recall(notice()).await.unwrap();
+    sim.now() - began
+}
+
+#[test]
+fn no_cache_is_behind_a_recall_or_a_marker() {
+    case(&[THREE, THREE], async |sim| {
+        let (clients, end) = (RefCell::new(Vec::<Client>::new()), sim.now() + ms(40_000));
+        let faults = async {
+            while sim.now() < end {
+                sim.sleep(ms(4000)).await;
+                sim.pick(&clients.borrow()).stop_for(ms(sim.random(100..3000)));
+            }
+        };
+        let leasers =
+            Leasers::run(sim, SiteId(0), || sim.now() < end, |it| clients.borrow_mut().push(it.clone()));
+        assert!(join(leasers, faults).await.0.hits.get() > 5000);
+    });
+}
+
+#[test]
+fn a_silent_holder_delays_one_recall_until_its_lease_has_ended_even_if_the_voters_forget_it() {
+    for restarts in [false, true] {
+        case(&[THREE, THREE], async move |sim| {
+            sim.sleep(TERM).await;
+            let (writer, (_holder, leases)) = (open(sim, node(0, 0)).await, try_to_hold(sim).await);
+            assert!(leases.remaining(notice().scope) > TERM / 2);
+            if restarts {
+                restart_site(sim, SiteId(0));
+            }
+            assert!(time_recall(sim, &writer).await < TERM + ms(300));
+            assert!(leases.remaining(notice().scope).is_zero(), "read leases: a recall has passed a holder");
+            assert!(time_recall(sim, &writer).await < ms(50));
+            assert!(
+                try_to_hold(sim).await.1.remaining(notice().scope).is_zero(),
+                "read leases: a contested grant"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_recall_from_hundreds_of_holders_is_prompt() {
+    unsettled_case(&[Shape::of(5)], async |sim| {
+        sim.sleep(2 * TERM).await;
+        let (writer, holders) =
+            (open(sim, node(0, 0)).await, join_all((0..300).map(|_| try_to_hold(sim))).await);
+        let confirm = async |(_, leases): &(Client, ReadLeases)| {
+            assert!(!leases.remaining(notice().scope).is_zero());
+            let polls = leases.next_recalls().await.unwrap().into_iter().map(|(poll, _)| poll);
+            leases.confirm(polls.collect()).await.unwrap();
+        };
+        let (_, time) = join(join_all(holders.iter().map(confirm)), time_recall(sim, &writer)).await;
+        assert!(time < ms(50), "{time:?}");
+    });
+}
