@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use plait_model::CutName;
+use futures::future::try_join_all;
+use plait_model::{CutName, Path, path};
 use plait_protocol::Now;
 use plait_protocol::wire::client::{Call, Value};
 use plait_protocol::wire::locks::{LockCall, Ruling};
@@ -27,6 +28,13 @@ struct Held {
     recalled: Option<Now>,
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct Recalled {
+    pub is_dir: bool,
+    /// The name has come or gone.
+    pub is_moved: bool,
+}
+
 pub struct ReadLeases {
     session: Session,
     /// `None` once all are given back.
@@ -38,11 +46,30 @@ impl Session {
         self.call(Call::Lock(LockCall::ReadLease(call)))
     }
 
-    /// Follows an acknowledged change, and waits until no other session counts on a lease that hides it.
-    pub fn recall(&self, notice: Notice) -> impl Future<Output = Result<()>> + use<> {
-        let calling =
-            self.about_leases(LeaseCall::Recall(notice, self.port().inspect(Machine::token).position));
-        async { calling.await.map(drop) }
+    /// Follows an acknowledged change of `path`, or its rename `to` another. Waits until no other session counts on a lease
+    /// that hides it. No look-up waits for an early session, so that recalls nothing.
+    pub fn recall(
+        &self,
+        path: &Path,
+        to: Option<&Path>,
+        changed: Recalled,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let Recalled { is_dir, is_moved } = changed;
+        let around =
+            |path: &Path| Scope::entries(path::ancestors(path.as_bytes()).next().unwrap_or_default());
+        let mut notices = Vec::<Notice>::new();
+        for path in [path].into_iter().chain(to).filter(|_| !self.is_early()) {
+            for scope in [around(path)].into_iter().chain(is_dir.then(|| Scope::place(path.as_bytes()))) {
+                match notices.iter_mut().find(|notice| notice.scope == scope) {
+                    Some(notice) => notice.other = Some(path.clone()),
+                    None => notices.push(Notice { scope, path: path.clone(), other: None, is_moved }),
+                }
+            }
+        }
+        let wrote = self.port().inspect(Machine::token).position;
+        let calls: Vec<_> =
+            notices.into_iter().map(|it| self.about_leases(LeaseCall::Recall(it, wrote))).collect();
+        async { try_join_all(calls).await.map(drop) }
     }
 }
 

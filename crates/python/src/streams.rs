@@ -50,14 +50,14 @@ impl Target {
         if let Occupant::Refuse = occupant {
             let claim = session.claim(&self.path).await?;
             upload.duplicate().await?.commit(&self.path, Write::Put(attrs)).await?.await?;
-            return claim.release().await;
+            return claim.finish().await;
         }
         if let Some(original) = &self.original {
             // Of two updates, the second must see the first.
             let claim = session.reserve(&self.path).await?;
             self.check_unchanged(original).await?;
             upload.duplicate().await?.commit(&self.path, Write::Put(attrs)).await?.await?;
-            return claim.release().await;
+            return claim.finish().await;
         }
         // Much time may have passed since the caller looked.
         let place = session.place(&self.path, Purpose::File).await?;

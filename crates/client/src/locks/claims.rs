@@ -19,6 +19,7 @@ use plait_protocol::{Error, Now};
 use super::trees::{Share, Whole};
 use super::{are_covered, contended, ruling};
 use crate::port::{Machine, unexpected};
+use crate::read_leases::Recalled;
 use crate::{Result, Session};
 
 /// The locks that a change of name needs, in the order in which everybody waits for them.
@@ -143,6 +144,14 @@ impl Claim {
     /// Likewise, for a holder whose writes are acknowledged. It waits for no others of the session.
     pub async fn release_acknowledged(self) -> Result<()> {
         self.end(Notice::Now).await
+    }
+
+    /// Likewise for the claim of a file's name, and it [recalls](Session::recall) that.
+    pub async fn finish(self) -> Result<()> {
+        let changed = Recalled { is_dir: false, is_moved: true };
+        let recalling = self.pass.as_ref().map(|Pass(session, path)| session.recall(path, None, changed));
+        self.release_acknowledged().await?;
+        futures::future::OptionFuture::from(recalling).await.unwrap_or(Ok(()))
     }
 
     async fn end(self, notice: Notice) -> Result<()> {
@@ -297,6 +306,6 @@ impl Session {
     pub async fn create(&self, path: impl AsRef<[u8]>, data: impl Into<Bytes>, attrs: Attrs) -> Result<()> {
         let claim = self.claim(&path).await?;
         self.put_with(path, data, attrs).await?;
-        claim.release_acknowledged().await
+        claim.finish().await
     }
 }

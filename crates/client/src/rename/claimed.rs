@@ -14,6 +14,7 @@ use super::writers::{PATIENCE, if_prompt, outermost};
 use super::{FirstRead, Relocation};
 use crate::locks::Wants;
 use crate::port::unexpected;
+use crate::read_leases::Recalled;
 use crate::{Claim, Result, Session};
 
 #[derive(Clone, Copy, Default)]
@@ -289,6 +290,13 @@ impl Rename {
     /// Ends the claim of a rename that is done, and so announces it.
     pub async fn finish(&mut self) -> Result<()> {
         self.end_attempts(true);
+        let changed = Recalled { is_dir: self.rules.is_dir, is_moved: true };
+        let recalling = self.session.recall(&self.from, Some(&self.to), changed);
+        self.end_claim().await?;
+        recalling.await
+    }
+
+    async fn end_claim(&mut self) -> Result<()> {
         let session = self.session.clone();
         let announce = |names: Vec<Path>| {
             try_join_all(names.iter().map(|name| session.announce(name)).collect::<Vec<_>>())

@@ -50,7 +50,8 @@ impl Session {
 
     /// Likewise, with early sessions' renames, but it does without a panel that is slow.
     pub(crate) async fn meet_renames_if_prompt(&self, path: &Path) -> Result<()> {
-        if if_prompt(self.announce(path)).await.is_some() {
+        let recalling = self.recall(path, None, Default::default());
+        if futures::join!(if_prompt(self.announce(path)), if_prompt(recalling)).0.is_some() {
             self.meet_renames(path).await?;
             let look = |name| self.await_announced(name).or_else(|_| self.await_announced_promptly(name));
             if_prompt(try_join_all([path, &outermost(path)].map(look))).await;

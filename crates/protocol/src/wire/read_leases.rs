@@ -37,6 +37,8 @@ impl Scope {
 pub struct Notice {
     pub scope: Scope,
     pub path: Path,
+    /// The other end of a rename within the scope.
+    pub other: Option<Path>,
     /// The name has come or gone.
     pub is_moved: bool,
 }

@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures::future::{join, join_all, select, try_join, try_join4};
-use plait_client::{CacheWatch, Notice, ReadLeases, Result, Scope};
+use plait_client::{CacheWatch, ReadLeases, Result, Scope};
 use plait_model::SiteId;
 use plait_protocol::Now;
 
@@ -90,8 +90,8 @@ impl Leasers {
             self.appends.borrow_mut().push(Append { dir, op, word, is_recalled: false });
             // Not every writer is a mount.
             if !self.sim.one_in(3) {
-                let notice = Notice { scope: scope(dir), path: path(&file(dir)), is_moved: false };
-                try_join(client.session.announce(&path(&file(dir))), client.session.recall(notice)).await?;
+                let recalling = client.session.recall(&path(&file(dir)), None, Default::default());
+                try_join(client.session.announce(&path(&file(dir))), recalling).await?;
                 self.appends.borrow_mut()[number].is_recalled = true;
             }
             client.write(MARKER, append).await?;

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use futures::future::{join, join_all};
-use plait_client::{Notice, Path, ReadLeases, Scope};
+use plait_client::{Path, ReadLeases, Scope};
 use plait_model::SiteId;
 use plait_protocol::wire::read_leases::TERM;
 use plait_sim::node;
@@ -12,22 +12,22 @@ use plait_sim::random::leasers::Leasers;
 use crate::restarts::restart_site;
 use crate::*;
 
-fn notice() -> Notice {
-    Notice { scope: Scope::entries(b"d"), path: Path::file("d/f").unwrap(), is_moved: true }
+fn scope() -> Scope {
+    Scope::entries(b"d")
 }
 
 async fn try_to_hold(sim: &Sim) -> (Client, ReadLeases) {
     let client = open(sim, sim.any_node_of(SiteId(0))).await;
     client.get("d/f").await.unwrap();
     let leases = ReadLeases::new(client.session.clone());
-    leases.take(notice().scope, async |_| ()).await.unwrap();
+    leases.take(scope(), async |_| ()).await.unwrap();
     (client, leases)
 }
 
 async fn time_recall(sim: &Sim, writer: &Client) -> Duration {
     writer.put("d/f", "new").await.unwrap();
     let began = sim.now();
-    writer.session.recall(notice()).await.unwrap();
+    writer.session.recall(&Path::file("d/f").unwrap(), None, Default::default()).await.unwrap();
     sim.now() - began
 }
 
@@ -53,17 +53,14 @@ fn a_silent_holder_delays_one_recall_until_its_lease_has_ended_even_if_the_voter
         case(&[THREE, THREE], async move |sim| {
             sim.sleep(TERM).await;
             let (writer, (_holder, leases)) = (open(sim, node(0, 0)).await, try_to_hold(sim).await);
-            assert!(leases.remaining(notice().scope) > TERM / 2);
+            assert!(leases.remaining(scope()) > TERM / 2);
             if restarts {
                 restart_site(sim, SiteId(0));
             }
             assert!(time_recall(sim, &writer).await < TERM + ms(300));
-            assert!(leases.remaining(notice().scope).is_zero(), "read leases: a recall has passed a holder");
+            assert!(leases.remaining(scope()).is_zero(), "read leases: a recall has passed a holder");
             assert!(time_recall(sim, &writer).await < ms(50));
-            assert!(
-                try_to_hold(sim).await.1.remaining(notice().scope).is_zero(),
-                "read leases: a contested grant"
-            );
+            assert!(try_to_hold(sim).await.1.remaining(scope()).is_zero(), "read leases: a contested grant");
         });
     }
 }
@@ -75,7 +72,7 @@ fn a_recall_from_hundreds_of_holders_is_prompt() {
         let (writer, holders) =
             (open(sim, node(0, 0)).await, join_all((0..300).map(|_| try_to_hold(sim))).await);
         let confirm = async |(_, leases): &(Client, ReadLeases)| {
-            assert!(!leases.remaining(notice().scope).is_zero());
+            assert!(!leases.remaining(scope()).is_zero());
             let polls = leases.next_recalls().await.unwrap().into_iter().map(|(poll, _)| poll);
             leases.confirm(polls.collect()).await.unwrap();
         };

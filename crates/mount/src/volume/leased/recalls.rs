@@ -57,7 +57,7 @@ impl Volume {
 
     fn drop_recalled(&self, notices: Vec<Notice>) -> impl Future<Output = ()> + use<> {
         let mut drops = Drops::default();
-        for Notice { scope, path, is_moved } in notices {
+        for Notice { scope, path, other, is_moved } in notices {
             let outdated = match (scope, is_moved) {
                 (Scope::Place(_), true) => Outdated::Gone,
                 (Scope::Entries(_), true) => Outdated::Name,
@@ -65,8 +65,10 @@ impl Volume {
                 (_, false) => Outdated::Attributes,
             };
             let state = &mut *self.state.lock();
-            drops.add(state, &path, outdated);
-            drops.add_time_above(state, &path);
+            for path in other.into_iter().chain([path]) {
+                drops.add(state, &path, outdated);
+                drops.add_time_above(state, &path);
+            }
         }
         drops.start(self)
     }

@@ -13,10 +13,10 @@
 use std::time::Duration;
 
 use fuser::Errno;
-use plait_client::{Notice, Path, Scope, Stat};
+use plait_client::{Path, Recalled, Stat};
 use plait_model::path::{ancestors, hash};
 
-use crate::cache::{parent_in, parent_of};
+use crate::cache::parent_of;
 use crate::errors::{Result, errno, warn};
 use crate::volume::Volume;
 
@@ -86,16 +86,9 @@ impl Volume {
         futures::join!(self.catch_up(path, meanwhile), self.check_above(path)).0
     }
 
-    /// Ends other mounts' leases on the name, after an acknowledged change. It `is_moved` if it has come or gone.
-    pub(in crate::volume) async fn recall(&self, path: &Path, is_moved: bool) -> Result<()> {
-        let scope = Scope::entries(parent_in(path.as_bytes()));
-        self.ask_panel(|| self.session.recall(Notice { scope, path: path.clone(), is_moved })).await
-    }
-
-    /// Likewise for a directory's own lease.
-    pub(super) async fn recall_place(&self, dir: &Path, is_moved: bool) -> Result<()> {
-        let scope = Scope::place(dir.as_bytes());
-        self.ask_panel(|| self.session.recall(Notice { scope, path: dir.clone(), is_moved })).await
+    /// Ends other mounts' leases on the name, after an acknowledged change.
+    async fn recall(&self, path: &Path, is_dir: bool, is_moved: bool) -> Result<()> {
+        self.ask_panel(|| self.session.recall(path, None, Recalled { is_dir, is_moved })).await
     }
 
     /// Likewise for the bytes and attributes that have been queued for `path`.
@@ -108,8 +101,7 @@ impl Volume {
             (state.cache.written(path), state.inodes.stat_at(path).is_some_and(Stat::is_dir))
         };
         self.acknowledged(written).await;
-        let place = async { if is_dir { self.recall_place(path, false).await } else { Ok(()) } };
-        futures::try_join!(self.recall(path, false), place).map(drop)
+        self.recall(path, is_dir, false).await
     }
 
     /// Like [`Self::catch_up`], for the directories above `path`. True if earlier answers may lack a change to them.
@@ -189,14 +181,18 @@ impl Volume {
 
     /// Announces that the name has come or gone, by a write that is acknowledged.
     pub(super) async fn announce_entry(&self, path: &Path) -> Result<()> {
-        let telling = self.ask_panel(|| self.session.announce_acknowledged(&entries_of(&parent_of(path))));
-        futures::try_join!(telling, self.recall(path, true)).map(drop)
+        futures::try_join!(self.announce_to_listings(path), self.recall(path, false, true)).map(drop)
+    }
+
+    /// Likewise, for a change that has recalled the leases itself.
+    pub(super) async fn announce_to_listings(&self, path: &Path) -> Result<()> {
+        self.ask_panel(|| self.session.announce_acknowledged(&entries_of(&parent_of(path)))).await
     }
 
     /// Announces a directory that has come or gone with all below it.
     pub(super) async fn announce_dir(&self, path: &Path) -> Result<()> {
         let telling = self.ask_panel(|| self.session.announce(top_above(path).as_ref().unwrap_or(path)));
-        futures::try_join!(telling, self.recall_place(path, true)).map(drop)
+        futures::try_join!(telling, self.recall(path, true, true)).map(drop)
     }
 
     /// Announces the file's names, if it has been written since that was last done.

@@ -73,16 +73,9 @@ impl Volume {
                     state.inodes.rename(&from, &to, key);
                 }
             }
-            let other = async {
-                if split(&from).0 == split(&to).0 {
-                    self.recall(&to, true).await
-                } else {
-                    self.announce_entry(&to).await
-                }
-            };
-            let places = [&from, &to].map(|dir| self.recall_place(dir, true));
-            let places = futures::future::try_join_all(places.into_iter().take(if is_dir { 2 } else { 0 }));
-            let telling = futures::future::try_join3(self.announce_entry(&from), other, places);
+            let is_within = split(&from).0 == split(&to).0;
+            let other = async { if is_within { Ok(()) } else { self.announce_to_listings(&to).await } };
+            let telling = futures::future::try_join(self.announce_to_listings(&from), other);
             let (finished, told, ()) = futures::join!(rename.finish(), telling, self.free_lost_names());
             finished.map_err(errno).and(told.map(drop))
         });
