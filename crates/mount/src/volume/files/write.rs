@@ -111,7 +111,7 @@ impl OpenFile {
     pub async fn sync(&self) -> Result<()> {
         let written = self.written()?;
         let announced = self.volume.meet_renames(self.ino, written).await;
-        self.check_saved().await.and(announced)?;
+        self.check_saved(announced == Ok(true)).await.and(announced)?;
         self.volume.state.lock().inodes.get(self.ino).map(|inode| inode.writes.hand_over(written))
     }
 
@@ -119,14 +119,15 @@ impl OpenFile {
         Ok(self.volume.state.lock().inodes.get(self.ino)?.writes.written())
     }
 
-    async fn check_saved(&self) -> Result<()> {
-        if self
-            .volume
-            .state
-            .lock()
-            .inodes
-            .get(self.ino)
-            .map(|it| it.writes.is_amended() && it.writes.refused().is_none())?
+    async fn check_saved(&self, is_confirmed: bool) -> Result<()> {
+        if !is_confirmed
+            && self
+                .volume
+                .state
+                .lock()
+                .inodes
+                .get(self.ino)
+                .map(|it| it.writes.is_amended() && it.writes.refused().is_none())?
         {
             self.volume.confirm(self.ino).await?;
         }

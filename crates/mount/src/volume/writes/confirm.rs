@@ -85,8 +85,8 @@ impl Volume {
     }
 
     /// Announces the file's writes, and makes the next look at it show the renames that they came too late for. Any
-    /// other rename finds them.
-    pub(in crate::volume) async fn meet_renames(&self, ino: u64, written: u64) -> Result<()> {
+    /// other rename finds them. True if the file has been [confirmed](Self::confirm) at a view with all of the former.
+    pub(in crate::volume) async fn meet_renames(&self, ino: u64, written: u64) -> Result<bool> {
         let meeting = async {
             self.stamped(written).await;
             self.settle_claim(ino).await;
@@ -102,14 +102,15 @@ impl Volume {
         // This look is nearly always late enough.
         let looking = async {
             self.acknowledged(written).await;
-            if self.state.lock().inodes.get(ino)?.writes.is_amended() {
-                let _pin = self.pin(ino).await;
-                self.path_of(ino)?.inspect(|path| self.state.lock().cache.doubt(path));
-                self.node_or_last(ino).await?;
+            let is_due = |it: &mut Inode| it.writes.is_amended() && it.writes.refused().is_none();
+            if !self.state.lock().inodes.get(ino).map(is_due)? {
+                return Ok(false);
             }
-            Ok::<_, Errno>(())
+            self.path_of(ino)?.inspect(|path| self.state.lock().cache.doubt(path));
+            self.confirm(ino).await.map(|()| true)
         };
-        let met = futures::join!(meeting, looking).0?;
+        let (met, is_confirmed) = futures::join!(meeting, looking);
+        let met = met?;
         for ((path, _), _) in met.iter().filter(|(_, is_behind)| *is_behind) {
             self.state.lock().cache.doubt(path);
             self.doubt_above(path);
@@ -117,7 +118,7 @@ impl Volume {
         if !met.is_empty() {
             self.state.lock().inodes.get(ino)?.writes.meet(written);
         }
-        Ok(())
+        Ok(is_confirmed == Ok(true) && met.iter().all(|(_, is_behind)| !is_behind))
     }
 
     /// No write waits for this. If it fails, `fsync` and `close` ask again.
