@@ -30,6 +30,8 @@ pub struct Past<'a> {
     /// What [`Self::until`] and [`Self::takes_room`] say.
     last: (Option<Time>, bool),
     counts: bool,
+    /// A rename above is one that the lower floor lacks. The judge would find it in the table, and leave writes to its late file.
+    has_later_rename: bool,
     /// The site of the last record after the reach that may be in conflict, and whether another site's has followed.
     writer: (Option<SiteId>, bool),
 }
@@ -52,6 +54,7 @@ impl<'a> Past<'a> {
             last,
             counts,
             writer: (None, false),
+            has_later_rename: false,
         }
     }
 
@@ -63,7 +66,7 @@ impl<'a> Past<'a> {
         name.clone_into(&mut self.name);
         let reach = |container| self.history.reach.of_path(container, key::path_of(name));
         self.reach = self.container.as_ref().map_or(Time::MAX, reach);
-        (self.superseded, self.is_renamed, self.writer) = Default::default();
+        (self.superseded, self.is_renamed, self.writer, self.has_later_rename) = Default::default();
     }
 
     /// Whether the next record in the order of the table matters.
@@ -93,7 +96,8 @@ impl<'a> Past<'a> {
         let is_above = own.is_some() || self.leased.is_some_and(is_leased);
         let position = if is_above { Position { end: Offset::MAX, ..position } } else { position };
         let matters = self.judge.matters(name, record, position);
-        self.counts = matters && !self.judge.is_void(table, record)?;
+        self.counts = matters && (self.has_later_rename || !self.judge.is_void(table, record)?);
+        self.has_later_rename |= is_above && matches!(record.change, Change::MovedAway(_));
         Ok(matters)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use plait_model::history::{AsOf, History};
 use plait_model::query::{Detail, Found, Query, Stat};
 use plait_model::usage::Region;
-use plait_model::{Change, LaneId, Ranges, Retained, Time};
+use plait_model::{Change, LaneId, Moved, OrderKey, Ranges, Retained, Time};
 use proptest::prelude::*;
 use rand::prelude::*;
 
@@ -64,6 +64,17 @@ fn a_view_that_lacks_what_has_superseded_its_files_expires() {
             matches!(found, Found::File { file: Some(_), .. })
         });
     }
+}
+
+#[test]
+fn history_keeps_a_write_that_a_later_rename_had_not_seen() {
+    let mut script = Script::new(Replica::in_memory());
+    let born = OrderKey { time: 1, session: 0 };
+    script.write(0, 1, "f", put(vec![data(100, 4)]));
+    script.write(1, 2, "f", rig::append(200, 4).to_file(born));
+    script.write(0, 3, "f", Change::MovedAway(Moved { through: Some(born), ..Moved::default() }));
+    let [_, kept] = surveyed(&script.replica, &retained(&script.cut, &[]), 2);
+    assert!(kept.covers(&(200..201)));
 }
 
 proptest! {
