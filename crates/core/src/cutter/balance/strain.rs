@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use plait_model::NodeId;
 use plait_protocol::ms;
-use plait_protocol::wire::round::Standing;
+use plait_protocol::wire::round::{Report, Standing};
 
 use crate::cutter::roster::Roster;
 use crate::state::context::Context;
@@ -65,6 +65,10 @@ fn sorted<T: Ord>(values: impl Iterator<Item = T>) -> Vec<T> {
     let mut values: Vec<_> = values.collect();
     values.sort_unstable();
     values
+}
+
+pub fn may_be_swamped(report: &Report) -> bool {
+    report.is_swamped || report.stolen >= STARVED.0
 }
 
 /// The nodes that can take work, the most strained first.
