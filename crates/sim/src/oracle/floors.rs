@@ -16,6 +16,8 @@ pub struct Floors {
     by_node: BTreeMap<NodeId, Arc<Retained>>,
     /// The join of all floors that any node has had.
     pub(super) highest: Cut,
+    /// Those that have raised it.
+    pub(super) all: Vec<Arc<Cut>>,
     /// The cut and the operation of each snapshot that nobody has begun to delete.
     snapshots: BTreeMap<Path, (Arc<Cut>, OpId)>,
     /// Calls whose views their nodes had already given up.
@@ -83,6 +85,7 @@ impl Oracle {
                 self.checks.count("floors");
                 self.check_window(node, &retained.floor);
                 self.floors.highest.join(&retained.floor);
+                self.floors.all.push(retained.floor.clone());
             }
         }
     }

@@ -79,8 +79,18 @@ impl Oracle {
                         !placed.has(id) && !later.any(|&(_, op, it)| shown.has(op) && is_changed(it));
                     // A rename that had not seen it may have taken away the rewrite that it lost to.
                     let applies = || self.files.state_at(path, &shown).writers().any(|op| op == id);
+                    // It showed, was overwritten and could be freed before what makes it void arrived.
+                    let was_spent = || {
+                        self.floors.all.iter().any(|floor| {
+                            let floor = self.within_at(floor, path);
+                            floor.has(id)
+                                && !self.files.is_void(path, &floor, key, id)
+                                && writes[at + 1..].iter().any(|&(_, op, it)| floor.has(op) && is_changed(it))
+                        })
+                    };
                     let is_void = matches!(effect, Effect::ToFile(..))
-                        && (is_missed || (self.files.is_void(path, &shown, key, id) && !applies()));
+                        && (is_missed
+                            || (self.files.is_void(path, &shown, key, id) && !applies() && !was_spent()));
                     let gives = matches!(plain(effect), Effect::Append(it) | Effect::WriteAt(_, it) if !it.is_empty());
                     if !(is_void && gives && has_bytes) {
                         continue;
