@@ -38,6 +38,7 @@ once for shared lanes and once for bulk lanes. The same figures tell `--side` wh
 
 The simulation found two kinds of false conflict. A cutter that took over another's cut did not count it as seen (seeds 990 and 993 at `da1323f7`), which is mended. And a node cannot tell what an early
 session has seen at another (868 and 1195), so the oracle checks no conflicts in runs with early sessions. SQLite showed a third: both sites make and remove `db-journal`, which is now left out.
+Seed 8100025 at `4f951f29` showed a fourth. Nodes learnt what a cut had seen only with the next poll, so a write right after that cut could look blind. Now the proposal says it too.
 
 Appends carry no lags. A side therefore takes in all of its site's appends up to the next other change. Without them, `: >f; echo x >>f` had an empty file for its side.
 
@@ -75,7 +76,7 @@ Files with many versions list more slowly, since each name takes a seek past its
 ## Checks
 
 At the end of a seed each site is read as of earlier times, and compared with the oracle's fold. Of the planted mistakes, freeing the bytes that history keeps fails seed 0, and pruning what was there
-at the second floor fails seed 41.
+at the second floor fails seed 41. A property test compares a pruned index with a whole one. It found that a write was freed too soon if a later rename had not seen it.
 
 ## Not done: finding
 

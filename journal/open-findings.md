@@ -93,6 +93,8 @@ At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four causes were traced,
 | 110 at `a00f0076` | An early session is ended. Not traced. |
 | 516 at `da1323f7` | A dismissed void write keeps its 4 bytes. Its file's beginning was declared lost, and nothing has ended the path. |
 | 723, 1186 at `da1323f7`; 389 at `764812ef` | A hand-off times out. Not traced. |
+| 8100368 at `4f951f29` | A read times out. Not traced. |
+| 8100758 at `4f951f29` | A full site took a void write without its bytes, the path was written anew, and the writer's site was destroyed. The entry is listed, but its copy times out, since nobody declares those bytes lost. |
 
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
 

@@ -252,7 +252,8 @@ impl Node {
             ToVoter::Survey(survey) => self.member.surveyed(cx, route, survey),
             ToVoter::Await(ends) => self.member.await_ends(cx, ends),
             ToVoter::Revise { revision, kept } => self.member.revised(cx, revision, kept),
-            ToVoter::Propose { name, base, change, elsewhere, bar, forsaken, hollow } => {
+            ToVoter::Propose { name, base, change, elsewhere, bar, forsaken, seen, hollow } => {
+                cx.note_seen(seen);
                 cx.raise_bar(bar);
                 if voter::drops_stored_cut(cx, base, &change, forsaken.as_deref()) {
                     self.keepers.start_over(cx);

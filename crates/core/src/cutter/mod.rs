@@ -228,7 +228,11 @@ impl Cutter {
                     let bar = Some(cx.floor().pledge.bar.clone());
                     let (change, elsewhere) = (cut.clone(), Some(self.heard.proposed.clone()));
                     let (name, forsaken, hollow) = (*name, self.forsaken.cut(), self.hollow);
-                    tell(cx, ToVoter::Propose { name, base: None, change, elsewhere, bar, forsaken, hollow });
+                    let seen = Some(self.sightings.seen.clone());
+                    tell(
+                        cx,
+                        ToVoter::Propose { name, base: None, change, elsewhere, bar, forsaken, seen, hollow },
+                    );
                 }
                 if let Some((name, _)) = self.published {
                     tell(cx, ToVoter::Publish { name, tickets: Arc::default(), policy: None });
@@ -599,7 +603,11 @@ impl Cutter {
             .filter(|bar| base.is_none() || self.tickets.are_admitting() || !self.base.covers(bar))
             .cloned();
         let (forsaken, hollow) = (self.forsaken.cut().filter(|_| base.is_none()), self.hollow);
-        self.spread(cx, &ToVoter::Propose { name: round, base, change, elsewhere, bar, forsaken, hollow });
+        let seen = self.progressed.then(|| self.sightings.seen.clone()).filter(|it| !it.is_empty());
+        self.spread(
+            cx,
+            &ToVoter::Propose { name: round, base, change, elsewhere, bar, forsaken, seen, hollow },
+        );
         self.phase = Phase::Storing(Storing::new(cx, quorum.voters));
     }
 

@@ -46,8 +46,16 @@ impl Storing {
         if cx.now() > self.asked + cx.pace().suspicion / 2 {
             self.asked = cx.now();
             let (base, change) = (Some(name), Arc::default());
-            let again =
-                ToVoter::Propose { name, base, change, elsewhere: None, bar: None, forsaken: None, hollow };
+            let again = ToVoter::Propose {
+                name,
+                base,
+                change,
+                elsewhere: None,
+                bar: None,
+                forsaken: None,
+                seen: None,
+                hollow,
+            };
             self.voters.keys().for_each(|&voter| cx.send(voter, Message::ToVoter(again.clone())));
         }
     }

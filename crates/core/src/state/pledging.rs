@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::disk::Job;
+use plait_model::history::seen::Seen;
 use plait_model::retained::Pledged;
 use plait_model::topology::Site;
 use plait_model::{Cut, Topology};
@@ -31,6 +32,12 @@ impl Context {
     pub fn raise_bar(&mut self, bar: Option<Arc<Cut>>) {
         if bar.is_some_and(|bar| self.lift_bar(&bar)) {
             self.save_pledge();
+        }
+    }
+
+    pub fn note_seen(&mut self, seen: Option<Seen>) {
+        if let Some(seen) = seen {
+            self.floor.seen = seen;
         }
     }
 

@@ -53,6 +53,8 @@ pub enum ToVoter {
         bar: Option<Arc<Cut>>,
         /// Without a `base`: the stored cuts that the cutter has left out.
         forsaken: Option<Arc<Cut>>,
+        /// As in the next [`Poll`], which may come after writes that follow from this cut.
+        seen: Option<Seen>,
         /// As in [`Poll`].
         hollow: bool,
     },
