@@ -46,6 +46,17 @@ medians of 150 in ms, two directories down. The changes were not timed apart. `c
 I had expected far more for the mount. Its look-ups of the path were now most of its trips, and overlapping writes waited for the node's beat. My first version was
 slower than 0.9.0 in a growing directory: the look at each `close` counted towards listing it.
 
+With read leases and awaited writes too, I had only a development build against 0.9.0's release build, on a machine at a load of 90 to 105, and one run of each:
+
+| | 0.9.0 | `3e4f411b` | SeaweedFS |
+| --- | ---: | ---: | ---: |
+| Create; append; rename; `unlink`; `mkdir`, ms | 6.6; 5.0; 7.5; 4.5; 2.8 | 3.1; 1.4; 2.5; 2.1; 1.4 | |
+| Commits a second, 16 processes | 301 | 437 | |
+| The same by 16 mounts in one directory | 195 | 211 | |
+| 160 files: untar; `cp -a`; `rsync`; `git add`; `rm -r`, s | 1.04; 1.39; 2.64; 5.19; 0.83 | 0.95; 1.14; 2.36; 4.69; 0.80 | 0.73; 1.06; 1.73; 3.42; 0.16 |
+
+Four mounts committed 30% less in one directory than in one each. There every look-up asks its panel, and each mount's watch makes two calls for every cut.
+
 ## The hand-off with `--workflow`
 
 On 15 four-core machines at 1,500 a second each, `c092d33f` with one seal was far from fresh: the median was 83 ms and p99 6.7 s, against 54 ms and 3.8 s for 0.8.0. A write took
