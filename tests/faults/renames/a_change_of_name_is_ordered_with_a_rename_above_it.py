@@ -103,6 +103,8 @@ session, renamer, fs = at(), at(), fsspec.filesystem("plait")
 session.put("first", b"")
 session.publish()
 one, other = mount("c", TMP / "one"), mount("c", TMP / "other")
+# The first change at a new site waits for a read lease's term, which would spread the tries far apart.
+(one / "warm").mkdir()
 prepare("timed")
 usual, _ = timed(lambda: RENAMERS[0]("timed"))
 
