@@ -72,19 +72,21 @@ impl<'a> Watchers<'a> {
         let since = &before.sight.view.cut;
         let gap_at = |name: &[u8]| gaps.iter().take(MOST_GAPS).find(|gap| gap.contains(key::path_of(name)));
         let add = |pager: &mut Pager<Event>, name: &[u8], version: Arc<Version>| -> Result<()> {
-            let mut report = Report { event: None, decided_by: version.positions.clone() };
-            if !version.positions.iter().all(|&position| since.contains(position)) {
-                report.event = Some(event(name, version)?);
-            }
-            report.add_to(pager);
+            Report { decided_by: version.positions.clone(), event: Some(event(name, version)?) }
+                .add_to(pager);
             Ok(())
         };
         let (from, to) = pager.keys();
         let scope = Scope { prefix: key::below(pager.container, b""), share: None };
         let Some(difference) = self.recent.difference(&scope, since, now.sight.view) else {
             return pager.walk(now.table, |pager, name, cursor| {
-                if gap_at(name).is_none() {
-                    return add(pager, name, now.version_at(name, cursor)?);
+                let version = gap_at(name).is_none().then(|| now.version_at(name, cursor)).transpose()?;
+                // The removal of an implicit directory decides no version.
+                let is_new = |it: &Arc<Version>| {
+                    it.state.inode.is_none() || !it.positions.iter().all(|&at| since.contains(at))
+                };
+                if let Some(version) = version.filter(is_new) {
+                    return add(pager, name, version);
                 }
                 pager.looked(&[]);
                 Ok(())

@@ -66,9 +66,12 @@ impl Volume {
         }
         let inode = node.and_then(|node| state.inodes.get(node.ino).ok());
         // A directory's mtime takes another question.
-        let has_attributes = !is_dir && inode.is_some_and(|inode| inode.open.writers() == 0);
+        let has_attributes = !is_dir && inode.as_ref().is_some_and(|inode| inode.open.writers() == 0);
+        let was_kept =
+            state.kept.get(path).and_then(|it| Some(it.found.as_ref()?.0)) == node.map(|it| it.ino);
+        let is_made = was_kept || inode.is_some_and(|inode| inode.writes.written() > 0);
         let (now, found) = (Instant::now(), node.map(|node| (node.ino, node.stat.clone())));
-        let made_by = has_attributes.then_some(now + MARGIN);
+        let made_by = (has_attributes && !is_made).then_some(now + MARGIN);
         state.kept.add(path, Name { parent, found, until: now + time + MARGIN, made_by });
         Keep { name: time, attributes: if has_attributes { time } else { Duration::ZERO } }
     }
