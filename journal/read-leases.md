@@ -28,12 +28,15 @@ Only the chosen ones were built. The others were rejected on paper.
 | Listings in the kernel | `READDIRPLUS` fills in names and attributes, and the process keeps the listing. | `FOPEN_CACHE_DIR`: a cached listing renews no names, so each would cost a look-up. Snapshots use it. |
 
 An ordinary watch leaves out a path that was made and removed between two cuts. A cache may have seen it in between, so this one reports every written path.
+At first it went by the records that decide a path, and so missed the removal of an implicit directory. `test_a_removal_that_arrives_after_later_writes_ends_an_implicit_directory` showed that.
 
 ## What the kernel makes hard
 - Dropping a name takes its directory's lock, which a waiting request may hold. Look-ups under a lease therefore wait for nothing, and give the old state until the
   dropping is done. A change of name can still block it. Then both sides wait until the name has run out, a second at most.
 - Three rules make that rare. A miss is kept only from its third time, since mounts that race for `mkdir` have each just missed the name. No file is kept in a directory
   that someone else changed in the last 2 s. And a write that the watch's cut already has makes nobody wait.
+- That was not rare enough. 29 of 112 pairs of racing renames took a second, and so did some of a mount's own changes while its other programs polled those names. After one
+  such stall, the kernel now gets nothing to keep for 20 s. That bounds the cost and does not remove the cause.
 - Expiring a name loses against a revalidation whose answer is on its way, which sets a new time-out afterwards. So a name that has gone is unhashed. That breaks
   `getcwd`, so a directory or an open file is only expired, unless a recall says that it has moved.
 - A time-out starts when its caller next runs. The mount allows 0.5 s for that. This is the one place where the order of reads leans on time: it matters only if a
@@ -49,3 +52,20 @@ So only snapshots keep pages, and other files have a cache of 256 MiB of blocks 
 A mount that uses 20 directories all the time takes 30 leases a second, each as dear as one of the two questions of a look-up without leases. Voters keep about 100 bytes for each, 20 MB across
 the site. A change in a directory that all hold takes one message to each home node and 2,000 confirmations, for at most 2 s, and then nobody holds it. Walking through a directory leases
 only its name, which writers inside do not recall.
+
+## Measured
+`bench/jobs.py --samples 60`, once, with a debug build on 32 cores at a load of 110 to 145. So these seconds are rough. SeaweedFS 4.18 kept two copies.
+
+| | SeaweedFS | With leases |
+| --- | ---: | ---: |
+| Snakemake | 20.1 | 18.4 |
+| 2,000 stats | 0.008 | 0.013 |
+| faidx, again | 0.26 | 0.37 |
+| untar | 26.5 | 37.3 |
+| `import pandas` | 4.9 | 3.0 |
+| `git add` | 15.2 | 24.6 |
+| `git status`, again | 0.058 | 0.084 |
+| `du` | 0.27 | 0.47 |
+| Geometric mean of the ratios | 1 | 1.28 |
+
+In another such run the stats took 0.014 s with leases and 11.6 s without, and faidx 1.5 s and 0.86 s, both with the cache of blocks.

@@ -88,6 +88,14 @@ impl Drops {
             };
             tokio::time::timeout_at(until.into(), tokio::task::spawn_blocking(drop_names))
         });
-        async { drop(futures::future::OptionFuture::from(dropping).await) }
+        let (stalled_at, began) = (volume.state.lock().kept.stalled_at.clone(), Instant::now());
+        async move {
+            if let Some(dropping) = dropping
+                && dropping.await.is_err()
+                && began.elapsed() > super::kept::MARGIN / 2
+            {
+                *stalled_at.lock() = Some(Instant::now());
+            }
+        }
     }
 }

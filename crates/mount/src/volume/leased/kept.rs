@@ -1,8 +1,10 @@
 //! What the kernel may be answering by itself.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use plait_client::{Path, Stat};
 use rustc_hash::FxHashMap;
 
@@ -12,6 +14,8 @@ pub const LONGEST: Duration = Duration::from_millis(500);
 pub const MARGIN: Duration = Duration::from_millis(500);
 /// A name that is missed fewer times between two sweeps is likely to be made, perhaps by several mounts at once.
 const MISSES: u8 = 3;
+/// How long the kernel gets nothing to keep, once a name could not be dropped before it ran out.
+const AFTER_A_STALL: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct Name {
@@ -33,6 +37,7 @@ pub struct Kept {
     pub(super) is_dropping: bool,
     /// Nor at or below these, which the mount is renaming.
     pub(super) moving: Vec<Path>,
+    pub(super) stalled_at: Arc<Mutex<Option<Instant>>>,
     /// All that the session had seen by then has been checked.
     pub(super) checked_at: Option<Instant>,
 }
@@ -57,6 +62,7 @@ impl Kept {
     pub(super) fn admits(&self, path: &Path) -> bool {
         self.is_possible
             && !self.is_dropping
+            && self.stalled_at.lock().is_none_or(|at| at.elapsed() > AFTER_A_STALL)
             && self.moving.iter().all(|top| path != top && path.below(top).is_none())
     }
 
