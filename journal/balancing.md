@@ -79,8 +79,6 @@ with more weight on the longer waits. Strain is the sum of the two parts, so a s
 workflows keep every machine busy.
 
 A node is *swamped* if its slowness is 60 or more, and it has also been in a wait of over 10 ms for half of the last 0.75 s.
-So is one whose host takes 40% of the processor time that it wants, and 25 points more than at the median machine. One machine of 15 lost half
-its time that way, in waits so short that it kept its writers for most of a minute. It raised the acknowledgement p99 of all to 49 ms, where the bare path had 19.
 The cutter looks for that ten times a second.
 
 ### What moves

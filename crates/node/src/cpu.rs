@@ -1,6 +1,5 @@
 //! Tells the node how busy it and its machine are.
 
-use std::array::from_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,25 +13,19 @@ use crate::shared::Shared;
 const PERIOD: Duration = Duration::from_millis(50);
 /// The machine's clock ticks are coarse, and dear to read, so they are read only once in this many periods.
 const MACHINE_EVERY: u64 = 5;
-/// What is stolen is measured against at least this share of all ticks, since a few say nothing.
-const LEAST_WANTED: f64 = 0.25;
 
-/// A processor's clock ticks so far: those in which it worked or waited for its host, the idle ones, and those waits alone.
-fn ticks_of(time: &CpuTime) -> [u64; 3] {
+/// A processor's clock ticks so far: those in which it worked or waited for its host, and the idle ones.
+fn ticks_of(time: &CpuTime) -> (u64, u64) {
     let lost: u64 = [time.irq, time.softirq, time.steal].into_iter().flatten().sum();
-    [
-        time.user + time.nice + time.system + lost,
-        time.idle + time.iowait.unwrap_or(0),
-        time.steal.unwrap_or(0),
-    ]
+    (time.user + time.nice + time.system + lost, time.idle + time.iowait.unwrap_or(0))
 }
 
 /// The same for all the processors that the node may use, which under a batch system may be few.
-fn ticks() -> [u64; 3] {
-    let (Ok(stats), Ok(allowed)) = (KernelStats::current(), sched_getaffinity(None)) else { return [0; 3] };
+fn ticks() -> (u64, u64) {
+    let (Ok(stats), Ok(allowed)) = (KernelStats::current(), sched_getaffinity(None)) else { return (0, 0) };
     let usable =
         stats.cpu_time.iter().take(CpuSet::MAX_CPU).enumerate().filter(|&(cpu, _)| allowed.is_set(cpu));
-    usable.map(|(_, time)| ticks_of(time)).fold([0; 3], |sum, ticks| from_fn(|kind| sum[kind] + ticks[kind]))
+    usable.map(|(_, time)| ticks_of(time)).fold((0, 0), |sum, ticks| (sum.0 + ticks.0, sum.1 + ticks.1))
 }
 
 pub async fn meter(shared: Arc<Shared>, cores: usize) {
@@ -46,11 +39,9 @@ pub async fn meter(shared: Arc<Shared>, cores: usize) {
         // A node that is slow to batch more swamps its machine, so a rise by half counts sooner.
         cpu.node += (share - cpu.node) * if share > 1.5 * cpu.node { 0.3 } else { 0.07 };
         if step.is_multiple_of(MACHINE_EVERY) {
-            let before = std::mem::replace(&mut had_ticks, ticks());
-            let [busy, idle, stolen] = from_fn(|kind| had_ticks[kind].saturating_sub(before[kind]) as f64);
-            let all = (busy + idle).max(1.0);
-            cpu.stolen += (stolen / busy.max(LEAST_WANTED * all) - cpu.stolen) * 0.35;
-            let machine = busy / all;
+            let (was_busy, was_idle) = std::mem::replace(&mut had_ticks, ticks());
+            let (busy, idle) = (had_ticks.0.saturating_sub(was_busy), had_ticks.1.saturating_sub(was_idle));
+            let machine = busy as f64 / (busy + idle).max(1) as f64;
             if shared.threads.has_spare() {
                 shared.threads.vigil.note_machine(machine);
             }

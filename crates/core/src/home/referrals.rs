@@ -21,8 +21,6 @@ use crate::state::pace::Every;
 const EVERY: Duration = ms(2000);
 /// One writer in this many goes each time.
 const ONE_IN: usize = 4;
-/// All go if the machine's host takes this share of the time that it wants.
-const STOLEN: f64 = 0.3;
 const CHOICES: usize = 3;
 /// A node has recovered once it has been sound for this long.
 const RECOVERY: Duration = ms(5000);
@@ -64,7 +62,7 @@ impl Referrals {
             let others =
                 cx.ring(0).map(|(node, _)| node).filter(|&node| cx.directory().welcomes_writers(node));
             let others: Vec<_> = others.collect();
-            let one_in = if cx.disk().delays.is_swamped() || cx.cpu().stolen > STOLEN { 1 } else { ONE_IN };
+            let one_in = if cx.disk().delays.is_swamped() { 1 } else { ONE_IN };
             return writers.step_by(one_in).filter_map(|conn| refer(cx, conn, &others)).collect();
         }
         if self.guests.is_empty() || !self.looks.due(cx.now(), LOOK_EVERY) {

@@ -441,7 +441,6 @@ impl Voter {
             demands: cx.demands(),
             busy: cx.cpu().machine.map(|share| (100.0 * share) as u8),
             delay: cx.disk().delays.typical(),
-            stolen: (100.0 * cx.cpu().stolen) as u8,
             is_swamped: cx.disk().delays.is_swamped(),
             clock: cx.wall(),
             topology: cx.topology_stamp(),

@@ -24,9 +24,7 @@ mod tests {
 
     #[test]
     fn the_gap_follows_the_idle_cores_and_not_the_nodes_share() {
-        let gap = |cores, busy| {
-            longest_gap(Cpu { node: 0.15, machine: Some(busy), stolen: 0.0, cores }).as_millis()
-        };
+        let gap = |cores, busy| longest_gap(Cpu { node: 0.15, machine: Some(busy), cores }).as_millis();
         assert_eq!([gap(2, 0.5), gap(4, 0.45), gap(32, 0.4), gap(32, 1.0)], [8, 6, 2, 8]);
     }
 }

@@ -67,8 +67,6 @@ pub struct Cpu {
     pub node: f64,
     /// What is not idle, whoever has it; `None` until it has been measured.
     pub machine: Option<f64>,
-    /// The part of the time that the machine wants, and that its host gives to others.
-    pub stolen: f64,
     /// How many processors the node may use.
     pub cores: usize,
 }

@@ -209,8 +209,6 @@ pub struct Report {
     pub demands: Demands,
     /// How much of its machine's processor time is taken, by anyone, in percent.
     pub busy: Option<u8>,
-    /// How much of the time that its machine wants is taken by the host, in percent.
-    pub stolen: u8,
     /// How long it has lately had to wait for its disk or its processor.
     pub delay: Duration,
     /// It has been waiting for most of the last second.

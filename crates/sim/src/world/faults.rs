@@ -73,20 +73,14 @@ impl World {
 
     /// Tells the node what share of its machine's processors is in use.
     pub fn report_strain(&mut self, node: NodeId, machine: f64) {
-        let cpu = Cpu { node: self.host(node).load, machine: Some(machine), stolen: 0.0, cores: 4 };
-        self.deliver(node, Input::Cpu(cpu));
-    }
-
-    /// Tells the node what share of the time that its machine wants goes to other guests of its host.
-    pub fn report_theft(&mut self, node: NodeId, stolen: f64) {
-        let cpu = Cpu { node: self.host(node).load, machine: Some(stolen), stolen, cores: 4 };
+        let cpu = Cpu { node: self.host(node).load, machine: Some(machine), cores: 4 };
         self.deliver(node, Input::Cpu(cpu));
     }
 
     /// Tells the node, now and at each start, what share of those processors it uses itself.
     pub fn report_load(&mut self, node: NodeId, load: f64) {
         self.host(node).load = load;
-        self.deliver(node, Input::Cpu(Cpu { node: load, machine: None, stolen: 0.0, cores: 4 }));
+        self.deliver(node, Input::Cpu(Cpu { node: load, machine: None, cores: 4 }));
     }
 
     pub fn fail_sync(&mut self, node: NodeId) {

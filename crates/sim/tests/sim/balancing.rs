@@ -191,20 +191,6 @@ fn so_does_one_that_loses_its_processor_in_short_slices() {
     });
 }
 
-#[test]
-fn a_machine_that_its_host_starves_loses_its_work_unless_all_are_starved() {
-    for (usual, leaving) in [(0.15, 6), (0.4, 0)] {
-        case(&[Shape::of(8), THREE], async move |sim| {
-            let stolen = |number| if number == 4 { 0.5 } else { usual };
-            let theft = async { (0..8).for_each(|it| sim.world().report_theft(node(0, it), stolen(it))) };
-            assert_eq!(last_slow_write(sim, theft, ms(60), ms(1300)).await.1, vec![4; leaving]);
-            let before = sim.world().stored_bytes(node(0, 4));
-            write_for(sim, &open(sim, node(0, 3)).await, ms(500)).await;
-            assert_eq!(sim.world().stored_bytes(node(0, 4)) == before, leaving > 0);
-        });
-    }
-}
-
 /// The numbers of the nodes that a writer beside node 4 is at, in turn.
 async fn journey(sim: &Sim, fault: impl Future, time: Duration) -> Vec<u16> {
     let client = open(sim, node(0, 4)).await;

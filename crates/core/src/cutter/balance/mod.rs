@@ -74,8 +74,7 @@ pub struct Balancer {
 impl Balancer {
     pub fn tick(&mut self, cx: &Context, roster: &mut Roster) {
         let is_due = self.steps.due(cx.now(), EVERY);
-        let is_needed =
-            || !self.swamped.0.is_empty() || roster.reports().any(|(_, it)| strain::may_be_swamped(it));
+        let is_needed = || !self.swamped.0.is_empty() || roster.reports().any(|(_, it)| it.is_swamped);
         if !(is_due || (self.looks.due(cx.now(), LOOK_EVERY) && is_needed())) {
             return;
         }

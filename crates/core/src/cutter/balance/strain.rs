@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use plait_model::NodeId;
 use plait_protocol::ms;
-use plait_protocol::wire::round::{Report, Standing};
+use plait_protocol::wire::round::Standing;
 
 use crate::cutter::roster::Roster;
 use crate::state::context::Context;
@@ -18,9 +18,6 @@ const GAP: u8 = 20;
 const OVERLOADED: u8 = 90;
 /// A node's delay may be this much over the usual, and mean nothing.
 const NEGLIGIBLE: Duration = ms(5);
-/// A machine is starved if its host takes this percentage of the time that it wants, and so many points more than is usual.
-/// It waits often and briefly, which its delay hardly shows.
-const STARVED: (u8, u8) = (40, 25);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Strain {
@@ -67,29 +64,20 @@ fn sorted<T: Ord>(values: impl Iterator<Item = T>) -> Vec<T> {
     values
 }
 
-pub fn may_be_swamped(report: &Report) -> bool {
-    report.is_swamped || report.stolen >= STARVED.0
-}
-
 /// The nodes that can take work, the most strained first.
 pub fn ranking(cx: &Context, roster: &Roster) -> Vec<Strain> {
     let fit = |&(node, _): &_| cx.is_active(node) && cx.directory().standing(node) == Standing::Fit;
     let reports = roster.reports().filter(fit);
     let free = sorted(reports.clone().map(|(_, report)| report.space.free));
     let delays = sorted(reports.clone().map(|(_, report)| report.delay));
-    let thefts = sorted(reports.clone().map(|(_, report)| report.stolen));
     let strains = reports.map(|(node, report)| {
         // Of two, the better is the usual.
         let (usual_free, usual_delay) = (free[free.len() / 2], delays[(delays.len() - 1) / 2]);
         let slowness = shortfall((usual_delay + NEGLIGIBLE).as_nanos(), report.delay.as_nanos());
-        let is_starved =
-            report.stolen >= STARVED.0.max(thefts[(thefts.len() - 1) / 2].saturating_add(STARVED.1));
-        let slowness = if is_starved { slowness.max(STRAINED) } else { slowness };
-        let is_swamped = is_starved || (report.is_swamped && slowness >= STRAINED);
         let short = shortfall(report.space.free.into(), usual_free.into());
         let shortage = short + short / 2;
         let percent = report.busy.unwrap_or(0).max(shortage) + slowness;
-        Strain { node, percent, slowness, shortage, is_swamped }
+        Strain { node, percent, slowness, shortage, is_swamped: report.is_swamped && slowness >= STRAINED }
     });
     let mut strains: Vec<_> = strains.collect();
     strains.sort_by_key(|strain| Reverse(strain.percent));
