@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use plait_model::batch::{Batch, Chunk};
-use plait_model::{Change, Container, LaneId, LogId, NodeId, Offset, Position, Ranges, ShardId, codec};
+use plait_model::{Container, LaneId, LogId, NodeId, Offset, Position, Ranges, ShardId, stored};
 use plait_protocol::wire::peer::{Feed, Message, RUN_BYTES, RequestId};
 use plait_protocol::wire::round::{Need, OPEN, Offer};
 use plait_protocol::wire::roundup::Exempt;
@@ -50,7 +50,7 @@ pub struct Keeper {
 /// Such a chunk has the time of the truncation, a retention window before it was written.
 fn repeats_a_truncation(chunk: &Chunk) -> bool {
     let [record] = &chunk.records[..] else { return false };
-    codec::decode(record.change, "a change").is_ok_and(|change: Change| change.seen().is_some())
+    stored::decode(record.change).is_ok_and(|change| change.seen().is_some())
 }
 
 impl Keeper {
