@@ -211,6 +211,7 @@ impl<'a> Forger<'a> {
             snapshot: self.pick(16)? == 15,
             locks: if self.pick(16)? == 15 { self.few(Self::grant)? } else { Vec::new() },
             staged_before: if self.pick(16)? == 15 { self.near(0)? } else { 0 },
+            is_awaited: self.flag()?,
         })
     }
 
@@ -248,14 +249,21 @@ impl<'a> Forger<'a> {
                 path: self.path()?,
                 since: self.maybe(Self::cut)?,
                 from: self.maybe(|it| {
-                    let end =
-                        it.maybe(|it| Ok(FileEnd { last: it.key()?, shortened: it.maybe(|it| it.key())? }))?;
+                    let end = it.maybe(|it| {
+                        Ok(FileEnd {
+                            last: it.key()?,
+                            shortened: it.maybe(Self::key)?,
+                            is_version: it.flag()?,
+                            horizon: it.maybe(Self::key)?,
+                        })
+                    })?;
                     Ok(GrowthCursor {
                         key: it.key()?,
                         skip: it.number()?,
                         has_ended: it.flag()?,
                         end,
                         starts_over: it.flag()?,
+                        is_of_links: it.flag()?,
                     })
                 })?,
                 wait: self.wait()?,
@@ -271,7 +279,12 @@ impl<'a> Forger<'a> {
     fn span(&mut self) -> Result<Span> {
         let (from, until, renames, trail) =
             (self.number()?, self.number()?, self.number()? as u32, self.number()?);
-        let of = if self.flag()? { Descent::ANY } else { Descent { from, until, renames, trail } };
+        let (taken_by, left_by) = (self.number()? as u32, self.number()? as u32);
+        let of = if self.flag()? {
+            Descent::ANY
+        } else {
+            Descent { from, until, renames, trail, taken_by, left_by }
+        };
         Ok(Span { first: self.number()?, last: self.number()?, exclusive: self.flag()?, of })
     }
 
@@ -297,6 +310,7 @@ impl<'a> Forger<'a> {
                         saved,
                         is_early: saved % 2 == 1,
                         closing: granted,
+                        tests: self.flag()?,
                     },
                 )
             }
@@ -322,7 +336,8 @@ impl<'a> Forger<'a> {
     }
 
     fn basis(&mut self) -> Result<Basis> {
-        Ok(Basis {as_of: None,
+        Ok(Basis {
+            as_of: None,
             fresh: self.flag()?,
             marks: self.few(Self::mark)?,
             own: self.few(Self::position)?,
