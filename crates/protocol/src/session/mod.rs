@@ -107,6 +107,8 @@ pub struct Session<W> {
     reclaim: Option<Reclaim>,
     /// The last operation whose claim could not be regained.
     forfeited: Seq,
+    /// The last of those that was to remove a directory which is no longer empty.
+    not_empty: Option<(Seq, plait_model::Path)>,
     ended: Option<Error>,
     requests: VecDeque<Request>,
     events: VecDeque<Event<W>>,
@@ -148,6 +150,7 @@ impl<W> Session<W> {
             timed_out: 0,
             reclaim: None,
             forfeited: 0,
+            not_empty: None,
             ended: None,
             requests: VecDeque::new(),
             events: VecDeque::new(),

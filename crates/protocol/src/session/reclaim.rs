@@ -4,24 +4,34 @@
 //! more with its old order key, so it counts once however many nodes have stored it. The new grants serve only the queued
 //! writes. To all other callers the locks stay lost.
 
-use plait_model::query::Stat;
+use plait_model::query::{Detail, Stat};
 use plait_model::{Change, OrderKey, Path, SessionId, Time, path};
 
 use super::Session;
 use crate::wire::client::{At, Call, CallId, Op, Read, Request, Response, Seq, Value};
-use crate::wire::locks::{Grant, LockKind, Ruling};
+use crate::wire::locks::{Grant, LockKey, LockKind, Ruling};
 use crate::{Error, Now, ms};
 
 /// It keeps what it has been granted while it waits for the rest, so it must not wait long.
 const ATTEMPTS: u32 = 100;
+
+/// What to ask next, once the locks are regained.
+enum Question {
+    Name,
+    /// What it removes has gone.
+    WhoRemoved,
+    /// It removes a directory, and no panel knows the names in one.
+    Gather,
+    /// Whether that directory has an entry after this one.
+    Entries(Option<Path>),
+}
 
 pub(super) struct Reclaim {
     /// This write and all later ones wait.
     pub seq: Seq,
     path: Path,
     key: OrderKey,
-    /// What it removes has gone, and the next question is who removed it.
-    is_gone: bool,
+    question: Question,
     /// For a removal: what it had found began before this.
     removes: Option<Time>,
     lost: Vec<Grant>,
@@ -31,6 +41,13 @@ pub(super) struct Reclaim {
     call: Option<(CallId, Option<Grant>)>,
     attempts: u32,
     due: Now,
+}
+
+impl Reclaim {
+    fn removes_dir(&self) -> bool {
+        let tree = LockKey::new(LockKind::Tree, &self.path);
+        self.removes.is_some() && self.lost.iter().any(|grant| grant.key == tree)
+    }
 }
 
 /// Renames find out for themselves what became of them.
@@ -53,7 +70,7 @@ impl<W> Session<W> {
             seq: op.seq,
             path,
             key: OrderKey { time: op.time, session: self.id },
-            is_gone: false,
+            question: Question::Name,
             removes,
             lost: op.locks.clone(),
             regained: Vec::new(),
@@ -69,17 +86,23 @@ impl<W> Session<W> {
     pub(super) fn tend_reclaim(&mut self, now: Now) {
         self.reclaim.take_if(|it| self.outbox.first().is_none_or(|first| first > it.seq));
         let Some(mut reclaim) = self.reclaim.take_if(|it| it.call.is_none() && it.due <= now) else { return };
-        let (call, grant) = match reclaim.lost.get(reclaim.regained.len()) {
-            Some(lost) => match self.want_again(lost.key) {
+        let (call, grant) = match (reclaim.lost.get(reclaim.regained.len()), &reclaim.question) {
+            (Some(lost), _) => match self.want_again(lost.key) {
                 Some((call, grant)) => (call, Some(grant)),
                 None => return self.forfeited = reclaim.seq,
             },
-            None if reclaim.is_gone => {
+            (None, Question::Gather) => (Call::GatherUnheld, None),
+            (None, Question::Entries(after)) => {
+                let (dir, after) = (reclaim.path.clone(), after.clone());
+                let read = Read::List { dir, recursive: false, after, limit: 1, detail: Detail::Stat };
+                (Call::Read { at: At::Latest, read }, None)
+            }
+            (None, Question::WhoRemoved) => {
                 let since = OrderKey { time: reclaim.key.time - 1, session: SessionId::MAX };
                 let read = Read::Tenure { path: reclaim.path.clone(), below: false, since };
                 (Call::Read { at: At::Latest, read }, None)
             }
-            None => {
+            (None, Question::Name) => {
                 let parent = path::ancestors(reclaim.path.as_bytes()).find_map(|dir| Path::file(dir).ok());
                 let paths = [reclaim.path.clone()].into_iter().chain(parent).collect();
                 (Call::Read { at: At::Latest, read: Read::Stat(paths) }, None)
@@ -110,12 +133,26 @@ impl<W> Session<W> {
                 self.reclaim = Some(Reclaim { attempts: reclaim.attempts + 1, due: now + ms(20), ..reclaim });
             }
             (Ok(Response { value: Value::Stats(found), .. }), None) if self.still_holds(&reclaim, found) => {
-                self.outbox.replace_grants(&reclaim.lost, &reclaim.regained)
+                if reclaim.removes_dir() {
+                    self.reclaim = Some(Reclaim { question: Question::Gather, ..reclaim })
+                } else {
+                    self.outbox.replace_grants(&reclaim.lost, &reclaim.regained)
+                }
             }
+            (Ok(_), None) if matches!(reclaim.question, Question::Gather) => {
+                self.reclaim = Some(Reclaim { question: Question::Entries(None), ..reclaim })
+            }
+            (Ok(Response { value: Value::List(pages), .. }), None) => match pages.until().cloned() {
+                _ if !pages.is_empty() => {
+                    (self.forfeited, self.not_empty) = (reclaim.seq, Some((reclaim.seq, reclaim.path)))
+                }
+                None => self.outbox.replace_grants(&reclaim.lost, &reclaim.regained),
+                after => self.reclaim = Some(Reclaim { question: Question::Entries(after), ..reclaim }),
+            },
             (Ok(Response { value: Value::Stats(found), .. }), None)
                 if reclaim.removes.is_some() && !reclaim.is_contested && matches!(found[..], [None, ..]) =>
             {
-                self.reclaim = Some(Reclaim { is_gone: true, ..reclaim })
+                self.reclaim = Some(Reclaim { question: Question::WhoRemoved, ..reclaim })
             }
             (Ok(Response { value: Value::Tenure(end), .. }), None) if *end == reclaim.key => {
                 self.outbox.replace_grants(&reclaim.lost, &reclaim.regained)

@@ -44,6 +44,9 @@ impl<W> Session<W> {
         let dropped = self.outbox.drop_refused(&error);
         self.past.restore(dropped.deps);
         self.requests.push_back(Request::Resume);
+        if let Some((_, dir)) = self.not_empty.take_if(|(removal, _)| *removal == seq) {
+            self.fail_waiting(|waiting| waiting.own && waiting.seq == seq, &Error::NotEmpty(dir));
+        }
         self.fail_waiting(|waiting| waiting.own && dropped.seqs.binary_search(&waiting.seq).is_ok(), &error);
         self.wake_acknowledged(&[], &[]);
     }

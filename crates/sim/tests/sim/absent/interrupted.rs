@@ -1,7 +1,7 @@
 //! Creations and removals that a restart of their site interrupts.
 
 use plait_client::Error;
-use plait_model::SiteId;
+use plait_model::{Attrs, Kind, SiteId};
 use plait_sim::node;
 
 use crate::restarts::restart_site;
@@ -64,5 +64,31 @@ fn of_two_removals_across_a_restart_one_succeeds() {
         theirs.release().await.unwrap();
         sim.sleep(AGES * 2).await;
         assert_eq!(client.write("f", Effect::Delete).await.map(drop), Err(Error::LockLost));
+    });
+}
+
+#[test]
+fn an_interrupted_rmdir_spares_a_filled_directory() {
+    case(&[THREE, THREE], async |sim| {
+        for (name, is_filled) in [("empty", false), ("filled", true)] {
+            let (client, rival) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+            let dir = plait_client::Path::file(name).unwrap();
+            let attrs = Attrs { kind: Kind::Directory, mode: Some(0o750), ..Attrs::default() };
+            let made = client.start_with(name, Effect::Put("".into()), attrs).await;
+            made.unwrap().acknowledged().await.unwrap();
+            client.session.await_site().await.unwrap();
+            let _claim = client.session.reserve_dir(&dir).await.unwrap();
+            restart_site(sim, SiteId(0));
+            sim.sleep(AGES * 2).await;
+            if is_filled {
+                let theirs = rival.session.claim("filled/f").await.unwrap();
+                rival.put("filled/f", "theirs").await.unwrap();
+                theirs.release().await.unwrap();
+            }
+            let expected = if is_filled { Err(Error::NotEmpty(dir)) } else { Ok(()) };
+            assert_eq!(client.write(name, Effect::Delete).await.map(drop), expected);
+        }
+        // Settling reads every path as a file.
+        open(sim, node(0, 0)).await.write("filled", Effect::Delete).await.unwrap();
     });
 }
