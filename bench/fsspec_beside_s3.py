@@ -161,6 +161,7 @@ def minio(folder: Path) -> Iterator[dict[str, Any]]:
         address = f"127.0.0.1:{free.getsockname()[1]}"
     options = {"key": "bench", "secret": secrets.token_hex(16), "endpoint_url": f"http://{address}"}
     settings = {"ROOT_USER": "bench", "ROOT_PASSWORD": options["secret"], "BROWSER": "off", "UPDATE": "off"}
+    settings["CI_CD"] = "on"  # It allows drives that are folders on the root file system.
     server = subprocess.Popen(
         [
             "minio",
@@ -173,13 +174,15 @@ def minio(folder: Path) -> Iterator[dict[str, Any]]:
         env=os.environ | {f"MINIO_{name}": value for name, value in settings.items()},
     )
     try:
-        while server.poll() is None:
+        for _ in range(300):
             with (
                 contextlib.suppress(OSError),
                 urllib.request.urlopen(f"http://{address}/minio/health/cluster"),
             ):
                 break
             time.sleep(0.1)
+        else:
+            sys.exit("MinIO did not start within 30 s")
         fsspec.filesystem("s3", **options).mkdir("bench")
         yield options
     finally:
