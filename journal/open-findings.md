@@ -23,7 +23,9 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 ## Progress
 
 - A batch from before 0.10.0 stays listed as missing if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
-- A full site refuses a recursive delete while one of its nodes is nearly out of room. That breaks the set-up of `flush_between_healthy_sites_after_full_disks` in a few runs of 100: 2 of 50 on 0.8.0, and 1 of 50 since.
+- A follower of an empty file can be told to start over needlessly, when a late delete ends a truncation that had no effect. `a_replica_in_memory_answers_as_the_reference_does` then fails, as it did once with the seed 2898355181535266460.
+- After most of a site starts, changes of name wait 2 s for read leases to end, though `plait health --strict` passes sooner.
+- A mount once took 100 s to end after a lazy unmount. Four more runs did not show it.
 - While a site is silent, flushes fail if no holder in reach has bytes that the cut shows, until it returns, or is retired and they are declared lost.
 - A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.
 - Two processes in one mount can keep a `flock` from another mount for seconds.
@@ -93,6 +95,8 @@ At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four causes were traced,
 | 110 at `a00f0076` | An early session is ended. Not traced. |
 | 516 at `da1323f7` | A dismissed void write keeps its 4 bytes. Its file's beginning was declared lost, and nothing has ended the path. |
 | 723, 1186 at `da1323f7`; 389 at `764812ef` | A hand-off times out. Not traced. |
+| 187, just before `6d108245` | Reads time out after `declare-lost` while a node is down. Partly traced. |
+| 716 at `81d6c68e` | A void write that arrives after the retention window, under a later delete, is not listed. The puts that made it void have probably been pruned. |
 | 8100368 at `4f951f29` | A read times out. Not traced. |
 | 8100758 at `4f951f29` | A full site took a void write without its bytes, the path was written anew, and the writer's site was destroyed. The entry is listed, but its copy times out, since nobody declares those bytes lost. |
 

@@ -1,0 +1,83 @@
+# Runs towards 1.5 million writes a second
+
+## The questions
+
+One machine cannot answer these, since its nodes share one disk, one kernel and no real network.
+
+1. On 15 four-core machines: which way of sealing, batch gap and shipping gap keeps acknowledgement p99 nearest the bare path's at 3,000 writes a second each?
+2. On 102: does that hold at sites of 34 nodes, and through faults?
+3. On 510: what is late at sites of 170 nodes, if anything?
+4. On 15: is the history checker clean at that rate, when machines really lose power?
+
+`bench/machines.py` ran every step, with default settings, twelve writer processes on each machine, and round trips of 40, 90 and 150 ms. Each table is one set of
+machines, in order, so only its own rows compare. Warm-up runs of 8 to 15 s are left out; their acknowledgement p99 was 23 to 913 ms. *Stolen* is the processor time
+that hosts took, in cores of a machine's four. [One seal](one-seal.md) and [shipping](shipping-without-a-tail.md) have the first set, which compared the designs.
+
+## What the runs showed
+
+- **No run of 60 s was fresh.** Every set that ran so long had a machine that lost two cores or more to its host. One machine in 15 is more than 1% of the writes, so it sets p99.
+- On quiet hosts, one seal with a 4 ms gap was within the limits for 25 s, at 1.25 times the bare path.
+- The default gap on these machines is about 6 ms. It saves processor time, which is still above 0.8.0's. It has not been timed on quiet hosts.
+- On 102 machines, visibility has spikes of 2 to 3 s. We suspect lanes whose keeper is starved or has just moved.
+
+## 15 machines
+
+| Build | s | Acknowledgement p50, p99, ms | Visibility p99, worst, ms | Node + writers, µs | Stolen at the worst machine |
+| --- | --: | --- | --- | --- | --- |
+| One seal with a 4 ms gap, as in `01bb0898` | 25 | 7.0, 13.2 | 467, 721 | 234 + 96 | |
+| `f2f8b9da`, with two seals | 25 | 9.7, 22.8 | 639, 819 | 176 + 87 | |
+| bare | 10 | 4.4, 10.6 | | | |
+| `4b0be526`, ten minutes later | 170 | 9.0, 221 | 856, 2,818 | 205 + 101 | 2.9 |
+| bare | 15 | 4.7, 4,751 | | | 2.4 |
+
+With the 6.1 million files of that long run, a cold get took 6 ms at p99, and connecting with a first get 12 ms.
+
+| Another set | s | Acknowledgement p50, p99, ms | Visibility p99, worst, ms | Node + writers, µs |
+| --- | --: | --- | --- | --- |
+| `4b0be526` | 60 | 9.5, 49 | 465, 2,458 | 184 + 110 |
+| bare | 10 | 5.5, 19 | | |
+| One seal with a 4 ms gap | 60 | 8.0, 43 | 647, 2,015 | 201 + 113 |
+| 0.8.0 | 30 | 9.7, 30 | 766, 1,090 | 144 + 95 |
+| bare | 30 | 4.8, 26 | | |
+| `4b0be526` | 60 | 8.1, 32 | 528, 2,048 | 168 + 103 |
+
+In its first run, a machine that lost 2.1 cores still served writers, at a p99 of 116 ms. [The results](../docs/results.md#separate-machines) have a third set, with three turns.
+
+## 102 machines
+
+| Build | s | Acknowledgement p50, p99, ms | Visibility p99, worst, ms | Node + writers, µs | Stolen: median, worst |
+| --- | --: | --- | --- | --- | --- |
+| `81d6c68e`, which judges by stolen time | 60 | 14.1, 73 | 1,663, 2,998 | 196 + 126 | 0.4, 2.5 |
+| bare | 20 | 5.8, 40 | | | |
+| 0.8.0 | 20 | 12.8, 109 | 1,901, 4,260 | 188 + 110 | 0.3, 2.1 |
+| `475439d9` | 20 | 10.7, 82 | 1,212, 2,146 | 207 + 116 | 0.3, 2.6 |
+| `81d6c68e`, with faults | 40 | 12.1, 64 | 1,933, 6,455 | 196 + 124 | |
+
+The faults were 1% of the writers stopped, and at each site a node killed and one paused for 8 s. No write failed, and the slowest took 514 ms. The results have a second set.
+
+### Judging a machine by stolen time lost
+
+`81d6c68e` and `22e8c580` moved all copies and writers off a machine whose host took 40% of the time that it wanted. Acknowledgement p99 gained nothing clear, the median rose
+by a third, and other sites' lanes took 1,064 ms to seal at p99, against 391 without it. Our guess is that a tenth of the machines crossed the threshold again and again, and that each
+move paused a lane. That is one run of each, of different lengths. `992a554c` took it out.
+
+## Renames
+
+`--workflow` at 1,500 writes a second each is far from fresh. On the 15 quiet machines acknowledgement p50 and p99 were 83 and 6,685 ms, against 55 and 3,785 for 0.8.0 in a shorter run.
+A write cost the node 823 µs, against 579. On the 102 busy ones, at `81d6c68e`, they were 3,932 and 10,551 ms. There 11 writers failed, and the five errors that the report kept all say
+that a lock had expired. The final check counted 201 wrong entries, and the five that it kept are temporary files that were never renamed.
+
+## Power cuts
+
+Three more machines ran the load of 45,000 writes a second for 60 s, and the history checker, against 15 nodes with one seal and before read leases. There were 20 power cuts: of one node, of two at a site
+together, of one beside a dead one, and of all 15 at once. The checker found no violation in 121,573 events. All 2.7 million writes were acknowledged, the slowest after 3.6 s, and every site listed every file.
+
+## A wrong guess
+
+The store's thread spent a third of its time on new pages, so we thought that part of the stolen time was the host supplying memory. On idle machines, a loop that
+kept 100 MB of new memory a second lost no more time than one that reused its pages.
+
+## To try
+
+- Seal on any two of three disks, as the bare path does. A stall of the node's own disk or of its one partner now holds every write.
+- Move a lane to a new keeper without a pause, before moving more of them.
