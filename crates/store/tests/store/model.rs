@@ -37,7 +37,7 @@ proptest! {
         let (dir, batches) = (dir.path(), lane(&sizes));
         let open = |segment_bytes| Rig::open(dir, Options { open_files: 2, ..options(segment_bytes) });
         let mut rig = open(10_000);
-        let [mut held, mut written, mut flipped] = [[false; BATCHES]; 3];
+        let (mut held, mut written) = ([false; BATCHES], [false; BATCHES]);
         let inside = |batch: usize, at: u64| batches[batch].header.start + at % batches[batch].bytes.len() as u64;
         for step in steps {
             match step {
@@ -45,14 +45,13 @@ proptest! {
                     let run = first..BATCHES.min(first + count);
                     rig.write(&batches[run.clone()]);
                     held[run.clone()].fill(true);
-                    written[run.clone()].fill(true);
-                    run.filter(|&n| flipped[n]).for_each(|n| rig.mended.insert(span(&batches[n])));
+written[run].fill(true);
                 }
                 Step::Flip { batch, at } if held[batch] => {
                     flip(dir, inside(batch, at));
                     rig.send(Job::Verify { lane: LANE, offset: inside(batch, at) });
                     rig.expect_damaged(&spans([&batches[batch]]));
-                    (held[batch], flipped[batch]) = (false, true);
+                    held[batch] = false;
                 }
                 Step::Truncate { batch, at } if held[batch] => {
                     // Cut more than zeros: a later write further on in the file would restore those.

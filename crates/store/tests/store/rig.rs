@@ -82,15 +82,13 @@ pub struct Rig {
     outcomes: Receiver<Outcome>,
     /// Outcomes that arrived while another was awaited.
     pub passed: VecDeque<Outcome>,
-    /// Damaged batches that have been written again. Their scrap shares the file, so the store may also recover them.
-    pub mended: Ranges,
 }
 
 impl Rig {
     pub fn try_open(dir: &Path, owner: &Owner, options: Options) -> Result<Self, Error> {
         let (sender, outcomes) = mpsc::channel();
         let (store, recovered) = Store::open(dir, owner, options, move |outcome| _ = sender.send(outcome))?;
-        Ok(Self { store, recovered, outcomes, passed: VecDeque::new(), mended: Ranges::default() })
+        Ok(Self { store, recovered, outcomes, passed: VecDeque::new() })
     }
 
     pub fn open(dir: &Path, options: Options) -> Self {
@@ -134,11 +132,8 @@ impl Rig {
     }
 
     pub fn expect_synced(&mut self, expected: &Ranges) {
-        let mended = self.mended.clone();
-        let is_repeat = |range: &Range<Offset>| mended.covers(range) && !expected.covers(range);
-        self.passed.retain(|it| !matches!(it, Outcome::Synced { range, .. } if mended.covers(range)));
         self.expect_ranges(expected, |outcome| match outcome {
-            Outcome::Synced { lane: LANE, range } if !is_repeat(range) => Some(range.clone()),
+            Outcome::Synced { lane: LANE, range } => Some(range.clone()),
             _ => None,
         });
     }
@@ -150,10 +145,10 @@ impl Rig {
         });
     }
 
-    fn expect_ranges(&mut self, expected: &Ranges, pick: impl Fn(&Outcome) -> Option<Range<Offset>>) {
+    fn expect_ranges(&mut self, expected: &Ranges, pick: fn(&Outcome) -> Option<Range<Offset>>) {
         let mut reported = Ranges::default();
         while reported != *expected {
-            let range = self.wait(&pick);
+            let range = self.wait(pick);
             assert!(expected.covers(&range), "{range:?} is not within {expected:?}");
             reported.insert(range);
         }
