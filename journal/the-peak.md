@@ -61,6 +61,22 @@ The faults were 1% of the writers stopped, and at each site a node killed and on
 by a third, and other sites' lanes took 1,064 ms to seal at p99, against 391 without it. Our guess is that a tenth of the machines crossed the threshold again and again, and that each
 move paused a lane. That is one run of each, of different lengths. `992a554c` took it out.
 
+## 498 machines
+
+510 could not be had, so 498 ran `475439d9` once, at 3,013 writes a second each. [The results](../docs/results.md#separate-machines) have its main figures.
+Acknowledgements took 10.2 ms at the median and 745 at worst, against 4.8 and 1,778 for the bare path. Visibility took 346 and 4,162 ms.
+
+| Stage | p99, ms | At the slowest node |
+| --- | --: | --: |
+| A batch's own sync | 11 | 55 |
+| Its seal | 26 | 89 |
+| A write's whole time in its node | 54 | 250 |
+| From the write until another site has sealed it | 244 | 2,305 |
+| From then until it is published there | 363 | 650 |
+
+The hosts took 0.14 of a core from the median machine and 2.3 from the worst, and about as much during the bare path's run. So the gap between the two is probably Plait's own.
+A write's time in its node is twice a seal's at p99. One suspect is that a batch cannot close until the node's own disk has synced the last.
+
 ## Renames
 
 `--workflow` at 1,500 writes a second each is far from fresh. On the 15 quiet machines acknowledgement p50 and p99 were 83 and 6,685 ms, against 55 and 3,785 for 0.8.0 in a shorter run.
