@@ -9,9 +9,9 @@ use plait_model::{NodeId, codec};
 use crate::directory;
 use crate::error::{Error, is_shortage};
 
-const FORMAT: &str = "10";
+const FORMAT: &str = "11";
 /// The earlier ones have only what the present one can read too.
-const KNOWN_FORMATS: [&str; 10] = ["1", "2", "3", "4", "5", "6", "7", "8", "9", FORMAT];
+const KNOWN_FORMATS: [&str; 11] = ["1", "2", "3", "4", "5", "6", "7", "8", "9", "10", FORMAT];
 const IDENTITY: &str = "identity";
 const COPY: &str = "identity.copy";
 const DRAFT: &str = "identity.new";
