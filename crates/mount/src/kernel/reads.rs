@@ -1,0 +1,130 @@
+//! The requests whose answers the kernel may keep.
+
+use std::ffi::OsStr;
+
+use fuser::*;
+use rustix::fs::OFlags;
+
+use super::{Kernel, open_flags};
+use crate::replies::Answer;
+use crate::volume::{Keep, Node};
+
+impl Kernel {
+    /// Answers one of the mount's own calls with attributes that the kernel then drops.
+    fn answer_internal(&self, ino: Option<u64>, is_found: bool, reply: impl Answer<Node>) {
+        let node = ino.filter(|_| self.can_revoke).and_then(|ino| self.volume.known_node(ino, is_found));
+        node.iter().for_each(|node| self.lease.revoke(INodeNo(node.ino)));
+        // Most other errors make the kernel forget the name.
+        reply.answer(node.ok_or(Errno::ENOMEM), &self.attrs);
+    }
+
+    pub(super) fn look_up(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if self.volume.is_internal(request.pid()) {
+            return self.answer_internal(self.volume.known_child(parent.0, name), true, reply);
+        }
+        let (volume, lease, attrs) = (self.volume.clone(), self.lease.clone(), self.attrs.clone());
+        let (name, since, can_revoke) = (name.to_owned(), lease.answers(), self.can_revoke);
+        let (retry, syscalls, thread) =
+            (self.retries.of(request.pid()), self.syscalls.clone(), request.pid());
+        let find = async move {
+            volume.await_append(thread).await;
+            let leased = if retry.is_none() { volume.lookup_leased(parent.0, &name) } else { None };
+            let (node, keep, is_at_rest) = match leased {
+                Some((node, keep)) => {
+                    let is_at_rest = node.as_ref().is_some_and(|node| volume.is_closed_file(node));
+                    volume.showing(async { (node, keep, is_at_rest) }).await
+                }
+                None => {
+                    let find = async {
+                        let Some(retry) = retry else {
+                            return volume.lookup(parent.0, &name, || syscalls.creates(thread)).await;
+                        };
+                        let (node, kept) = volume.lookup_and_keep(parent.0, &name).await?;
+                        *retry.lock() = kept;
+                        Ok((node, false))
+                    };
+                    let found = volume.showing(Box::pin(find)).await;
+                    volume.drop_older().await;
+                    let (node, is_at_rest) =
+                        if matches!(found, Err(Errno::ENOENT)) { None } else { Some(found?) }.unzip();
+                    let keep = volume.keep_found(parent.0, &name, node.as_ref());
+                    (node, keep, is_at_rest == Some(true))
+                }
+            };
+            if node.is_none() {
+                volume.note_missing(parent.0, &name, || syscalls.unlinks(thread));
+            }
+            Ok((node, keep, is_at_rest && can_revoke && keep.attributes.is_zero()))
+        };
+        self.calls.run(request, find, move |found| {
+            let at_rest =
+                found.as_ref().ok().and_then(|(node, _, is_at_rest)| node.as_ref().filter(|_| *is_at_rest));
+            let briefly = lease.pass_on(at_rest.map(|node| (INodeNo(node.ino), since)));
+            let found = found
+                .map(|(node, keep, _)| (node, Keep { attributes: keep.attributes.max(briefly), ..keep }));
+            reply.answer(found, &attrs);
+        });
+    }
+
+    pub(super) fn describe(&self, request: &Request, ino: INodeNo, fh: Option<FileHandle>, reply: ReplyAttr) {
+        if self.volume.is_internal(request.pid()) {
+            return self.answer_internal(Some(ino.0), false, reply);
+        } else if fh.is_some() {
+            // It comes from `lseek`, which holds the file's lock.
+            self.volume.end_append(ino.0);
+        }
+        let (volume, lease, attrs) = (self.volume.clone(), self.lease.clone(), self.attrs.clone());
+
+        let (retries, thread) = (self.retries.clone(), request.pid());
+        self.calls.run(
+            request,
+            async move {
+                volume.await_append(thread).await;
+                let describe = async {
+                    let node = volume.attributes(ino.0).await?;
+                    volume.count_holes(&node).await;
+                    Ok(node)
+                };
+                let found = volume.showing(describe).await;
+                volume.drop_older().await;
+                found.map(|node| {
+                    let keep = volume.keep_attributes(&node).unwrap_or_default();
+                    (node, keep)
+                })
+            },
+            move |found| {
+                if matches!(found, Err(Errno::ESTALE)) {
+                    retries.expect(thread);
+                }
+                lease.pass_on(None);
+                reply.answer(found, &attrs);
+            },
+        );
+    }
+
+    pub(super) fn open_file(&self, request: &Request, ino: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+        if let Some(handle) = self.volume.root.get().and_then(|root| root.calls.open(request.pid(), ino.0)) {
+            let flags =
+                FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+            return reply.opened(handle, flags);
+        }
+        if !self.volume.note_used(ino.0) || open_flags(flags).intersects(OFlags::RWMODE | OFlags::TRUNC) {
+            self.lease.revoke(ino);
+        }
+        let (files, retry) = (self.files.clone(), self.retries.end(request.pid()));
+        let kept = retry.and_then(|retry| retry.lock().take()).filter(|kept| kept.ino == ino.0);
+        // The kernel does not say where a `read` of its pages ends, so only a snapshot's are sure to be of one view.
+        let may_cache = self.volume.session.is_snapshot()
+            && self.can_revoke
+            && !open_flags(flags).contains(OFlags::DIRECT);
+        serve!(self, request, reply, |volume| {
+            if open_flags(flags).contains(OFlags::TRUNC) {
+                volume.write_back_mappings(None).await;
+            }
+            let file = volume.open(ino.0, open_flags(flags), kept.is_some()).await?;
+            file.tell_end().await;
+            let cached = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+            Ok((if may_cache { cached } else { FopenFlags::FOPEN_DIRECT_IO }, files.add(file)))
+        });
+    }
+}
