@@ -12,6 +12,7 @@ from ._native import VERSION as __version__
 from ._native import Follower
 from ._reading import View
 from ._records import Event, LostWrite, Snapshot, Stat
+from ._search import Usage
 from ._session import Session, connect
 from ._streams import Writer
 from .errors import (
@@ -72,6 +73,7 @@ __all__ = [
     "StaleError",
     "Stat",
     "UnavailableError",
+    "Usage",
     "View",
     "WaitTimeoutError",
     "Writer",

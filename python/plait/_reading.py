@@ -2,7 +2,7 @@
 
 import builtins
 import errno
-from abc import ABC, abstractmethod
+from abc import abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from typing import Self
 
@@ -11,10 +11,11 @@ from ._args import Path
 from ._link import Link, same_snapshot
 from ._records import Stat, decode
 from ._saving import check_metadata
+from ._search import Searching
 from .errors import ClosedError, InvalidError, NotFoundError
 
 
-class Reading(ABC):
+class Reading(Searching):
     """Each call, and each iterator, reads from one cut."""
 
     container: str

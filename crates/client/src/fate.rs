@@ -67,15 +67,6 @@ impl Session {
         }
     }
 
-    /// The last operation on the file at `path` that is another session's.
-    pub async fn last_change_by_others(&self, path: &Path) -> Result<Option<OrderKey>> {
-        let read = Read::LastChange { path: path.clone(), but_for: self.id() };
-        match self.call(Call::Read { at: At::Latest, read }).await?.value {
-            Value::LastChange(key) => Ok(key),
-            _ => Err(unexpected()),
-        }
-    }
-
     /// No lower than the key of anything that the session has seen or written.
     pub fn highest_key(&self) -> OrderKey {
         OrderKey { session: u64::MAX, ..self.port().inspect(Machine::last_key) }

@@ -30,6 +30,11 @@ impl Moment {
         ContainerAt { container: container.clone(), snapshot: Some(self.name()) }
     }
 
+    /// To compare with a file's.
+    pub fn mtime(&self) -> i64 {
+        self.time.try_into().unwrap_or(i64::MAX)
+    }
+
     fn name(&self) -> String {
         let side = self.side.as_ref().map(|site| format!("@{site}")).unwrap_or_default();
         format!("@{}{side}", times::format(self.time))
@@ -71,7 +76,7 @@ pub struct Conflict {
 }
 
 impl Reader {
-    async fn ask_at_its_view(&self, read: Read) -> Result<Value> {
+    pub(crate) async fn ask_at_its_view(&self, read: Read) -> Result<Value> {
         let at = self.view().cloned().map_or(At::Latest, At::Pinned);
         Ok(self.session().call(Call::Read { at, read }).await?.value)
     }

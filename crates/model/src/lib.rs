@@ -29,6 +29,7 @@ pub mod path;
 pub mod query;
 pub mod ranges;
 pub mod retained;
+pub mod search;
 mod share;
 pub mod snapshot;
 pub mod status;

@@ -60,7 +60,6 @@ fn path_of(request: &Request) -> Option<&Path> {
             | Read::AnyVoid { path, .. }
             | Read::SizeAfter { path, .. }
             | Read::Tenure { path, .. }
-            | Read::LastChange { path, .. }
             | Read::Growth { path, .. } => Some(path),
             Read::List { dir, .. } | Read::Changes { dir, .. } => Some(dir),
             Read::View
@@ -70,6 +69,8 @@ fn path_of(request: &Request) -> Option<&Path> {
             | Read::Voided
             | Read::History(_)
             | Read::ConflictCounts
+            | Read::Containers
+            | Read::Search(..)
             | Read::Lost(_) => None,
         },
         _ => None,

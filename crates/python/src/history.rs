@@ -1,7 +1,7 @@
 //! A container's past.
 
 use plait_client::{Changed, Error, Last, Moment};
-use plait_model::history::times;
+
 use plait_transfer::{Progress, Restored};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -30,6 +30,15 @@ pub enum When {
     Text(String),
 }
 
+impl When {
+    pub fn moment(self, py: Python<'_>) -> PyResult<Moment> {
+        match self {
+            Self::Nanoseconds(time) => Ok(Moment { time, side: None }),
+            Self::Text(text) => text.parse().map_err(|reason| Error::Invalid(reason).raise(py)),
+        }
+    }
+}
+
 #[pymethods]
 impl History {
     /// The name by which a session opens the container at that time.
@@ -46,11 +55,7 @@ impl History {
                 "a session on a snapshot, or at an earlier time, cannot go to another".into(),
             ));
         }
-        let text = match when {
-            When::Nanoseconds(time) => times::format(time),
-            When::Text(text) => text,
-        };
-        Ok(Moment { side, ..text.parse().map_err(invalid)? }.of(session.container()).to_string())
+        Ok(Moment { side, ..when.moment(py)? }.of(session.container()).to_string())
     }
 
     #[staticmethod]

@@ -13,6 +13,7 @@ mod mapped;
 mod output;
 mod reader;
 mod records;
+mod search;
 mod streams;
 mod unsaved;
 mod version;
@@ -60,6 +61,8 @@ mod _native {
     use super::reader::Reader;
     #[pymodule_export]
     use super::run_command;
+    #[pymodule_export]
+    use super::search::Search;
     #[pymodule_export]
     use super::streams::{Appender, Upload};
     #[pymodule_export]

@@ -30,6 +30,12 @@ impl Progress {
         self.0.bytes.load(Relaxed)
     }
 
+    /// For work that only looks at files.
+    pub fn add(&self, usage: plait_client::Usage) {
+        self.0.files.fetch_add(usage.files, Relaxed);
+        self.0.bytes.fetch_add(usage.bytes, Relaxed);
+    }
+
     pub(crate) fn add_bytes(&self, bytes: usize) {
         self.0.bytes.fetch_add(bytes as u64, Relaxed);
     }

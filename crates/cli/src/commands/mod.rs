@@ -15,6 +15,7 @@ mod mount;
 mod node;
 mod quota;
 mod read;
+mod search;
 mod snapshot;
 mod status;
 mod write;
@@ -33,6 +34,8 @@ pub enum Command {
     Flush(flush::Command),
     #[command(flatten)]
     Read(read::Command),
+    #[command(flatten)]
+    Search(search::Command),
     #[command(flatten)]
     Follow(follow::Command),
     #[command(flatten)]
@@ -76,6 +79,7 @@ impl Command {
             Self::Cp(command) => block_on(command.run(&context.client_config()?))?,
             Self::Flush(command) => block_on(command.run(&context.client_config()?))?,
             Self::Read(command) => block_on(command.run(&context.client_config()?))?,
+            Self::Search(command) => block_on(command.run(&context.client_config()?))?,
             Self::Follow(command) => block_on(command.run(&context.client_config()?))?,
             Self::History(command) => block_on(command.run(&context.client_config()?))?,
             Self::Lost(command) => block_on(command.run(&context.client_config()?))?,

@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use plait_client::{Changed, Download, Error, Kind, Last, Path, Reader, Stat};
 use plait_net::config::ClientConfig;
 
-use crate::remote::{Reading, Remote};
+use crate::remote::{ANY_CONTAINER, Reading, Remote};
 use crate::show::{self, Escaped};
 
 #[derive(clap::Subcommand)]
@@ -25,12 +25,12 @@ pub enum Command {
         #[command(flatten)]
         reading: Reading,
     },
-    /// List a directory, sorted by path
+    /// List a directory, sorted by path, or without one the containers that you may read
     Ls {
         /// CONTAINER or CONTAINER/PATH
-        remote: Remote,
+        remote: Option<Remote>,
         /// List everything below it
-        #[arg(short, long)]
+        #[arg(short, long, requires = "remote")]
         recursive: bool,
         #[command(flatten)]
         format: Format,
@@ -71,7 +71,11 @@ impl Command {
                 let file = view.open(path, offset, length).await;
                 print(or_no_container(&view, &remote, file).await?).await
             }
-            Self::Ls { remote, recursive, format, reading } => {
+            Self::Ls { remote: None, format, reading, .. } => {
+                let all = reading.open(config, &ANY_CONTAINER.parse()?).await?.session().containers().await?;
+                Ok(all.iter().try_for_each(|name| format.print_container(name.as_str()))?)
+            }
+            Self::Ls { remote: Some(remote), recursive, format, reading } => {
                 list(&reading.open(config, &remote.container).await?, &remote, recursive, &format).await
             }
             Self::Stat { remote, json, reading } => {
@@ -146,6 +150,13 @@ async fn list(view: &Reader, remote: &Remote, recursive: bool, format: &Format) 
 }
 
 impl Format {
+    fn print_container(&self, name: &str) -> std::io::Result<()> {
+        match self.json {
+            true => writeln!(stdout(), "{}", serde_json::json!({ "path": name, "kind": "container" })),
+            false => write!(stdout(), "{name}{}", if self.null { '\0' } else { '\n' }),
+        }
+    }
+
     fn print(&self, stat: &Stat, out: &mut impl Write) -> std::io::Result<()> {
         if self.json {
             return writeln!(out, "{}", show::stat_json(stat));

@@ -69,7 +69,7 @@ pub struct Source {
     writing: Writing,
 }
 
-fn parse_pair(text: &str) -> Result<(String, String), &'static str> {
+pub fn parse_pair(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(key, value)| (key.into(), value.into())).ok_or("it needs the form KEY=VALUE")
 }
 

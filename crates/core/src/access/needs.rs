@@ -65,7 +65,7 @@ fn of_telling(Telling { held, want, wrote, unasked_until, .. }: &Telling) -> Nee
 fn of_read(read: &Read) -> Need {
     match read {
         // The guard leaves the containers that it cannot read out of a list of void writes.
-        Read::View | Read::Nothing | Read::Voided | Read::ConflictCounts => Need::Nothing,
+        Read::View | Read::Nothing | Read::Voided | Read::ConflictCounts | Read::Containers => Need::Nothing,
         Read::Stat(_)
         | Read::Get { .. }
         | Read::Layout(_)
@@ -83,7 +83,7 @@ fn of_read(read: &Read) -> Need {
         | Read::History(_)
         | Read::SizeAfter { .. }
         | Read::Tenure { .. }
-        | Read::LastChange { .. }
+        | Read::Search(..)
         | Read::EntryTimes(_) => Need::Read,
     }
 }

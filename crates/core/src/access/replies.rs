@@ -69,6 +69,9 @@ impl Guard {
             Reply::Done { result: Ok(Response { value: Value::ConflictCounts(counts), .. }), .. } => {
                 counts.retain(|(container, _)| client.may_read(container.as_str()))
             }
+            Reply::Done { result: Ok(Response { value: Value::Containers(all), .. }), .. } => {
+                all.retain(|container| client.may_read(container.as_str()))
+            }
             Reply::Done { id, result } => match (self.sequels.remove(&(conn, *id)), result) {
                 (Some(Sequel::Vouch), Ok(response)) => {
                     if let Some(signer) = signer() {

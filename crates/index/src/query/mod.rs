@@ -6,6 +6,7 @@ mod history;
 mod list;
 mod lost;
 mod page;
+mod search;
 mod size;
 mod tenure;
 mod voids;
@@ -125,6 +126,8 @@ pub fn answer(
                 decided_by.extend(&version.positions);
                 Found::LastChange(version.state.inode.as_ref().and_then(|inode| inode.last_but_for(*but_for)))
             }
+            Query::Search(search) => Found::Searched(search::page(now, container, search, &mut decided_by)?),
+            Query::Containers => Found::Containers(search::containers(now.table)?),
             Query::Tenures { path, below, since } => {
                 let cursor = if *below {
                     let prefix = key::below(container, path.as_bytes());

@@ -13,11 +13,12 @@ use plait_model::lost::{Hidden, LostQuery};
 use plait_model::page::Pages;
 use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat, Voided};
 use plait_model::retained::Claim;
+use plait_model::search::{Search, Searched};
 use plait_model::status::{Inventory, Status};
 use plait_model::topology::Lost;
 use plait_model::{
-    Change, Container, Cut, CutName, Deps, LaneCut, LaneId, NodeId, Offset, Path, Piece, Position, SiteId,
-    Time, Topology, View,
+    Change, Container, Cut, CutName, Deps, LaneCut, LaneId, NodeId, Offset, Path, Piece, Position, ShardId,
+    SiteId, Time, Topology, View,
 };
 use serde::{Deserialize, Serialize};
 
@@ -232,11 +233,6 @@ pub enum Read {
         from: Path,
         to: Path,
     },
-    /// The last operation on the file that is not this session's.
-    LastChange {
-        path: Path,
-        but_for: plait_model::SessionId,
-    },
     /// A key up to which there has been something at the path or, with `below`, strictly below it, ever since `since`.
     /// If it is above `since`, that may have lasted longer.
     Tenure {
@@ -254,6 +250,10 @@ pub enum Read {
     History(HistoryQuery),
     /// For all containers that the credentials can read.
     ConflictCounts,
+    /// Those that the credentials can read.
+    Containers,
+    /// If the index is split some other way, the answer is [`Value::Shards`].
+    Search(ShardId, Box<Search>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -472,7 +472,7 @@ pub enum Value {
     Fate(Fate),
     Size(u64),
     Tenure(plait_model::OrderKey),
-    LastChange(Option<plait_model::OrderKey>),
+
     /// The files have too much metadata for one reply. About so many would fit.
     AskFewer(u32),
     /// The members that were canvassed, each with its key if it has the policy on disk.
@@ -480,6 +480,10 @@ pub enum Value {
     AnyVoid(bool),
     Lost(Pages<Hidden>),
     History(Pages<Steps>),
+    Searched(Box<Searched>),
+    Shards(u16),
+    /// Each shard names its own.
+    Containers(Vec<Container>),
     ConflictCounts(Vec<(Container, u64)>),
     Authors(Vec<Option<String>>),
 }

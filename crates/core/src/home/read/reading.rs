@@ -15,6 +15,7 @@ use plait_model::history::Reach;
 use plait_model::lost::LostQuery;
 use plait_model::page::Pages;
 use plait_model::query::{Answer, Ask, Detail, File, Found, Growth, Query, Stat};
+use plait_model::search::Goal;
 use plait_model::snapshot::Snapshot;
 use plait_model::{Block, Container, Cut, CutName, Path, Piece, Position, ShardId, limits, path};
 use plait_protocol::wire::client::{At, Basis, Content, Read, Response, Value};
@@ -174,6 +175,9 @@ impl Reading {
             {
                 Err(Error::Invalid(format!("one request may name {} gaps", LostQuery::GAPS)))
             }
+            Read::Search(_, search) if let Goal::Matches { filter, .. } = &search.goal => {
+                filter.compile().map(drop).map_err(Error::Invalid)
+            }
             Read::EntryTimes(dirs) if dirs.len() > limits::DIRS => Err(Error::Invalid(format!(
                 "one request may ask for the times of {} directories",
                 limits::DIRS
@@ -297,8 +301,9 @@ impl Reading {
                 &Read::SizeAfter { ref path, key } => {
                     vec![self.owner(path, Query::SizeAfter { path: path.clone(), key })]
                 }
-                &Read::LastChange { ref path, but_for } => {
-                    vec![self.owner(path, Query::LastChange { path: path.clone(), but_for })]
+                Read::Containers => self.everyone(Query::Containers).collect(),
+                Read::Search(shard, search) => {
+                    self.everyone(Query::Search(search.clone())).filter(|(it, _)| it == shard).collect()
                 }
                 &Read::Tenure { ref path, below, since } => {
                     let query = Query::Tenures { path: path.clone(), below, since };
@@ -353,15 +358,22 @@ impl Reading {
                     |found| if let Some(Found::ConflictCounts(it)) = found { it } else { Vec::new() };
                 Value::ConflictCounts(found.flat_map(counts).collect())
             }
-            Read::Fate { .. } | Read::AnyVoid { .. } | Read::SizeAfter { .. } | Read::LastChange { .. } => {
+            Read::Fate { .. } | Read::AnyVoid { .. } | Read::SizeAfter { .. } => {
                 match found.flatten().next() {
-                    Some(Found::LastChange(key)) => Value::LastChange(key),
                     Some(Found::Size(size)) => Value::Size(size),
                     Some(Found::Fate(fate)) => Value::Fate(fate),
                     Some(Found::AnyVoid(is_void)) => Value::AnyVoid(is_void),
                     _ => Value::Nothing,
                 }
             }
+            Read::Containers => {
+                let names = |found| if let Some(Found::Containers(it)) = found { it } else { Vec::new() };
+                Value::Containers(found.flat_map(names).collect())
+            }
+            Read::Search(..) => match found.flatten().next() {
+                Some(Found::Searched(page)) => Value::Searched(page.into()),
+                _ => Value::Shards(self.shards),
+            },
             Read::Tenure { since, .. } => Value::Tenure(merge::tenure(*since, found.flatten())),
             Read::Written => Value::Written(found.flatten().any(|found| found == Found::Written(true))),
             Read::Changes { .. } => {

@@ -36,9 +36,8 @@ impl Reading {
                 Cost { look_ups: 0, bytes: PAGE }
             }
             Read::Lost(LostQuery::Unsaved { .. } | LostQuery::Hidden { .. })
-            | Read::History(HistoryQuery::Below { .. } | HistoryQuery::Conflicts { .. }) => {
-                Cost { look_ups: 0, bytes: PAGE }
-            }
+            | Read::History(HistoryQuery::Below { .. } | HistoryQuery::Conflicts { .. })
+            | Read::Search(..) => Cost { look_ups: 0, bytes: PAGE },
             _ => Cost::default(),
         }
     }
@@ -70,6 +69,11 @@ pub fn cost_of_sending(reply: &Reply) -> usize {
         Value::List(pages) => pages.encoded_len(),
         Value::Lost(pages) => pages.encoded_len(),
         Value::History(pages) => pages.encoded_len(),
+        Value::Searched(page) => page
+            .matches
+            .iter()
+            .map(|(stat, _)| size_of_val(stat) + stat.path.as_bytes().len() + meta_bytes(&stat.meta))
+            .sum(),
         Value::Changes(pages) => pages.encoded_len(),
         Value::Layout(Some(file)) => size_of_val(&file.pieces[..]),
         _ => 0,

@@ -1,0 +1,95 @@
+//! Finding files, adding up their sizes, and listing containers. All shards work at once, at one view.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use plait_model::access::Usage;
+use plait_model::query::Stat;
+use plait_model::search::{Filter, Goal, Search, Searched};
+use plait_model::{Container, Path, ShardId, path};
+use plait_protocol::Error;
+use plait_protocol::wire::client::{Read, Value};
+
+use crate::port::unexpected;
+use crate::{Reader, Result, Session};
+
+/// Pages of files, in no order, each with what was looked at for it.
+pub type Matches = BoxStream<'static, Result<(Vec<Stat>, Usage)>>;
+
+/// What lies in each folder and below it, by its path. Directories do not count as files.
+pub type Sums = BTreeMap<Path, Usage>;
+
+impl Reader {
+    async fn search_pages(&self, dir: &Path, goal: Goal) -> Result<BoxStream<'static, Result<Searched>>> {
+        let first = Box::new(Search { dir: dir.clone(), after: None, goal });
+        let ask = Read::Search(ShardId { of: 0, number: 0 }, first.clone());
+        let Value::Shards(shards) = self.ask_at_its_view(ask).await? else { return Err(unexpected()) };
+        let pages = |shard| {
+            stream::try_unfold(Some((self.clone(), first.clone())), move |next| async move {
+                let Some((view, mut search)) = next else { return Ok(None) };
+                let Value::Searched(page) = view.ask_at_its_view(Read::Search(shard, search.clone())).await?
+                else {
+                    return Err(Error::Unavailable("the index was split anew during the search".into()));
+                };
+                search.after.clone_from(&page.until);
+                Ok(Some((*page, search.after.is_some().then_some((view, search)))))
+            })
+            .boxed()
+        };
+        Ok(stream::select_all(ShardId::all(shards).map(pages)).boxed())
+    }
+
+    /// Adds up `top`, and the folders down to `depth` levels below it. `report` hears of each page.
+    pub async fn sums(&self, top: &Stat, depth: u8, report: impl Fn(Usage)) -> Result<Sums> {
+        if !top.is_dir() {
+            return Ok([(top.path.clone(), Usage { bytes: top.size, files: 1 })].into());
+        }
+        let mut sums = Sums::from([(top.path.clone(), Usage::default())]);
+        let mut pages = self.fixed().await?.search_pages(&top.path, Goal::Sums { depth }).await?;
+        while let Some(page) = pages.try_next().await? {
+            report(page.looked_at);
+            for (folder, usage) in page.sums {
+                let between = path::ancestors(folder.as_bytes()).chain([folder.as_bytes()]);
+                let between = between.filter(|dir| dir.len() > top.path.as_bytes().len());
+                for dir in between.chain([top.path.as_bytes()]) {
+                    let sum = sums.entry(Path::dir(dir)?).or_default();
+                    *sum = *sum + usage;
+                }
+            }
+        }
+        Ok(sums)
+    }
+
+    /// The files at and below `top` that pass `filter`, and that `user` was the last to change.
+    pub async fn search(&self, top: Stat, filter: Filter, user: Option<String>) -> Result<Matches> {
+        let passes = filter.compile().map_err(Error::Invalid)?(&top);
+        let view = self.fixed().await?;
+        if !top.is_dir() {
+            let is_users = user.is_none() || view.last_change(&top).await?.is_some_and(|it| it.user == user);
+            let found = Vec::from_iter((is_users && passes).then_some(top));
+            return Ok(stream::iter([Ok((found, Usage::default()))]).boxed());
+        }
+        let pages = view.search_pages(&top.path, Goal::Matches { filter, with_logs: user.is_some() }).await?;
+        let of_user = move |Searched { mut matches, looked_at, .. }| {
+            let (view, user) = (view.clone(), user.clone());
+            async move {
+                let logs: Vec<_> = matches.iter().filter_map(|(_, log)| *log).collect();
+                let users = view.authors(logs.into_iter()).await?;
+                matches.retain(|(_, log)| log.and_then(|log| users[&log].as_ref()) == user.as_ref());
+                Ok((matches.into_iter().map(|(stat, _)| stat).collect(), looked_at))
+            }
+        };
+        Ok(pages.and_then(of_user).boxed())
+    }
+}
+
+impl Session {
+    /// The containers that have been written to, and that the credentials may read.
+    pub async fn containers(&self) -> Result<BTreeSet<Container>> {
+        match self.latest().ask_at_its_view(Read::Containers).await? {
+            Value::Containers(all) => Ok(all.into_iter().collect()),
+            _ => Err(unexpected()),
+        }
+    }
+}
