@@ -74,7 +74,10 @@ pub fn run(disk: &Arc<Disk>) {
     while disk.rest(TICK) {
         let (mut earlier, mut unheld) = (std::mem::take(&mut attempts), LaneRanges::default());
         for lane in disk.lanes().iter().filter(|lane| !lane.scraps.all().is_empty()) {
+            // A range is still held when its scrap is made.
+            let alone = lane.changing.lock();
             lane.scraps.replace(&lane.held());
+            drop(alone);
             for scrap in lane.scraps.all() {
                 let began = Instant::now();
                 let first = Attempts {
@@ -191,7 +194,7 @@ fn from_segment(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap, start: Offset
     let (thinned, whole) =
         batches.into_iter().partition(|it| packed.bytes_within(it.header.start..it.header.end()) > 0);
     pack(disk, lane, scrap, thinned);
-    write::submit(disk, whole);
+    write::salvaged(disk, lane, scrap, whole);
     let left = scrap.left.lock().clone();
     shrink(scrap, start, &packed.without(&left))?;
     let own = survey.marred.iter().flat_map(|range| remnant::outlines(scrap, lane.id, range)).collect();

@@ -45,7 +45,7 @@ proptest! {
                     let run = first..BATCHES.min(first + count);
                     rig.write(&batches[run.clone()]);
                     held[run.clone()].fill(true);
-written[run].fill(true);
+                    written[run].fill(true);
                 }
                 Step::Flip { batch, at } if held[batch] => {
                     flip(dir, inside(batch, at));

@@ -2,14 +2,16 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use plait_model::batch::Batch;
-use plait_model::disk::Job;
+use plait_model::disk::{Job, Outcome};
 use plait_model::{Offset, Ranges};
+use plait_store::Store;
 use tempfile::{TempDir, tempdir};
 
-use crate::rig::{LANE, Rig, bytes_of, flip, lane, options, segments, span, spans};
+use crate::rig::{LANE, Rig, bytes_of, flip, lane, options, owner, segments, span, spans};
 
 const SEGMENT: u64 = 1 << 20;
 
@@ -83,6 +85,32 @@ fn a_batch_that_reads_well_again_is_held_again() {
     rig.expect_synced(&spans(&batches[1..2]));
     assert_eq!(bytes_of(&rig.ship(0..spans(&batches).end())), bytes_of(&batches));
     expect_no_scraps(dir.path());
+}
+
+/// The lane's thread is held between two segments of one write, while the scrap of the second is read.
+#[test]
+fn a_batch_that_is_written_again_while_it_is_salvaged_is_reported_once() {
+    let (dir, batches) = (tempdir().unwrap(), lane(&[500; 2]));
+    let offset = span(&batches[1]).start + 100;
+    let mut rig = Rig::open(dir.path(), options(SEGMENT));
+    rig.write(&batches[1..]);
+    drop(rig);
+    flip(dir.path(), offset);
+    let (sender, synced) = mpsc::channel();
+    let scrap_dir = dir.path().to_owned();
+    let report = move |outcome| {
+        let Outcome::Synced { range, .. } = outcome else { return };
+        if range.start == 0 {
+            fs::write(&scraps(&scrap_dir)[0], &lane(&[500; 2])[1].bytes).unwrap();
+            std::thread::sleep(Duration::from_millis(1000));
+        }
+        sender.send(range).unwrap();
+    };
+    let (store, _) = Store::open(dir.path(), &owner(), options(1), report).unwrap();
+    store.submit(Job::Write { batches: batches.clone() });
+    batches.iter().for_each(|batch| assert_eq!(synced.recv(), Ok(span(batch))));
+    drop(store);
+    assert_eq!(synced.try_recv().ok(), None);
 }
 
 #[test]
