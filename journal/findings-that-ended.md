@@ -52,6 +52,8 @@ These were in [open findings](open-findings.md). Each was fixed, ends in [`plait
 | A buffered Arrow stream that is dropped on a return, a thread that `atexit` stops, and a pool's earlier call each save half a file | [Their closes cannot be told apart](fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart) from those of healthy programs. |
 | Former nodes serve a client that has an old file, and hears no present node in time | [The client cannot tell them from a site with a paused node](former-keys.md#slow-answers). Where it can, it waits. A later answer ends the session with an error. |
 
+The store could report one sync twice, which failed its model test. [Salvage now takes the lane's turn](bugs/store/a_batch_that_is_written_again_while_it_is_salvaged_is_reported_once.md).
+
 A pipelined write could pass a `Session::mv` across directories or of a directory. [Every move now takes its turn](bugs/renames/an_append_stays_behind_its_sessions_rename.md).
 
 With 64 reads of pages waiting, a page could be older than one that was read before. [Pages are now read in the foreground](bugs/posix/pages_never_go_behind_another_page.md).

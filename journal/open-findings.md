@@ -25,7 +25,6 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 - A batch from before 0.10.0 stays listed as missing if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
 - A follower of an empty file can be told to start over needlessly, when a late delete ends a truncation that had no effect. `a_replica_in_memory_answers_as_the_reference_does` then fails, as it did once with the seed 2898355181535266460.
 - After most of a site starts, changes of name wait 2 s for read leases to end, though `plait health --strict` passes sooner.
-- `the_store_holds_exactly_what_was_written_and_not_damaged` failed once on a loaded machine, on a report for a range that it did not expect. By reading, the store reports a sync twice if a damaged batch is written again while it is being recovered.
 - In overload, visibility takes [nearly twice as long](cost-of-one-seal.md) as in 0.8.0, and the hand-off's `backlog_grows` can miss that. Not traced.
 - A mount once took 100 s to end after a lazy unmount. Four more runs did not show it.
 - While a site is silent, flushes fail if no holder in reach has bytes that the cut shows, until it returns, or is retired and they are declared lost.

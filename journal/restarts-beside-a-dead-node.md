@@ -35,7 +35,8 @@ An excused node is a witness for flushes, tokens, names and locks. Inventories s
 
 A note also says that the node's votes name no unpublished write of D's. So a voter that finds one answers look-ups beside two dead nodes, and does not wait a lease for D's votes.
 
-Every node remembers the notes in each card, and one that a node in doubt seems to gain does not count. That catches a snapshot from an earlier absence of D.
+Every node remembers the notes in each card, and one that a node in doubt seems to gain does not count. The roundup names the notes on which it relies, and needs every live node's
+answer, which none gives that has seen one of them erased. That catches a snapshot from an earlier absence of D.
 
 ## What is left
 
@@ -43,9 +44,33 @@ A flush or a token can miss one write, which shows when D returns, if all of thi
 
 - R's file system or device goes back to a snapshot that was taken while D was down, or R ran on another directory;
 - R and D acknowledged that write after the snapshot, and it was not published;
-- the cutter's node did not hear R in between, or has restarted since.
+- no node that is still running heard R in between.
 
 These still need an operator, since the site really cannot tell: R gets an empty or older disk beside D; R is down when D dies, or stops within about half a second of it; and a node that does not come back from a power cut.
+
+## No rule catches the rest
+
+Three things are promised:
+
+1. Any two machines acknowledge, from their start and in a split.
+2. After R reboots beside D, `plait flush` succeeds with no operator.
+3. That flush covers every acknowledged write, whichever disks have gone back.
+
+Take two runs. In both, D is dead, and R's machine loses power with its disk in state S. In run A it stays off for a minute, and boots. In run B, R and D boot during that minute, cut off from all
+other nodes and sites. A client writes, and by 1 they acknowledge. The client exits, both lose power, R's device goes back to S, and R boots at the same moment as in A.
+
+From then on, every running process and every disk in reach is the same in both runs, to the bit. Only D's disk differs, and D is silent. By 2 the flush succeeds in A. So it succeeds in B, without the write, against 3.
+This holds for any protocol, and no wait helps, since D may stay dead.
+
+| Way out | Cost |
+| --- | --- |
+| Give up 1: D pairs with nobody until a majority has heard that it is back | Writes stop in a split, which the fifth promise forbids. |
+| Give up 2 | The outage above, after each reboot, at any site that has a dead node. |
+| Keep the note's erasure outside the disk, as in a TPM's counter | It needs hardware and privileges, and a virtual machine's snapshot has that counter too. |
+| Keep it in the kernel's memory | It catches a rollback without a reboot, unless the node runs in a new container. It is lost in run B. Not built. |
+
+So 3 gives way, and only for a snapshot, which takes a person's act. That person can tell the runs apart, by deleting the notes. The write stays on D, `remove` refuses to give D up, and the write shows when D returns.
+`an_image_that_no_node_can_tell_from_a_restart_excuses_nothing` is run B.
 
 ## What cannot be known fails at once
 

@@ -199,7 +199,8 @@ impl Node {
                 relay::pass_on(cx, from, to, Message::Errand { from, forwarded: false, errand })
             }
             Message::AskTime(id) => home::tell_time(cx, from, id),
-            Message::Roundup(Roundup::Ask { id, container, ends_doubts }) => {
+            Message::Roundup(Roundup::Ask { notes, .. }) if self.home.doubts.knows_erased(&notes) => {}
+            Message::Roundup(Roundup::Ask { id, container, ends_doubts, .. }) => {
                 let own = (self.home.lanes(), self.home.locks.has_passages());
                 roundup::answer(cx, &self.keepers, own, (from, id), container, ends_doubts)
             }

@@ -63,7 +63,7 @@ pub struct Home {
     pub reads: Reads,
     errands: Errands,
     gatherings: Gatherings,
-    doubts: Doubts,
+    pub doubts: Doubts,
     stocktaking: Stocktaking,
     pub surveyor: Surveyor,
     proxies: Proxies,

@@ -5,7 +5,7 @@
 //!
 //! Beside a silent machine no doubt ends. It is excused instead, if [notes](crate::round::absences) show that this has nothing to add.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use plait_model::NodeId;
 use plait_model::disk::Notes;
@@ -20,6 +20,9 @@ use crate::round::voter::Voter;
 use crate::state::context::Context;
 use crate::state::pace::Every;
 
+/// So many of each node's erased notes are remembered.
+const MOST_ERASED: usize = 1024;
+
 pub struct Doubts {
     roundup: Option<Roundup>,
     /// The doubts that are older than the roundup. It ends no others: some nodes may have answered before those began.
@@ -27,6 +30,8 @@ pub struct Doubts {
     excusing: Option<Excusing>,
     /// The notes that count, of each node.
     notes: BTreeMap<NodeId, Notes>,
+    /// The ids of those that each has had before.
+    erased: BTreeMap<NodeId, VecDeque<u64>>,
     newcomers: Newcomers,
     excused: Option<DoubtId>,
     arbiter: Arbiter,
@@ -49,6 +54,7 @@ impl Doubts {
             earlier: BTreeMap::new(),
             excusing: None,
             notes: BTreeMap::new(),
+            erased: BTreeMap::new(),
             excused: None,
             newcomers: Newcomers::new(cx),
             arbiter: Arbiter::default(),
@@ -98,7 +104,12 @@ impl Doubts {
         }
         let excusing = match cx.site().hiding(|node| cx.strict_testimony(node)) {
             silent if silent.is_empty() => None,
-            silent if self.can_excuse(cx, &silent) => Some(Excusing { silent, doubts: doubts.clone() }),
+            silent if self.can_excuse(cx, &silent) => {
+                let unexcused =
+                    self.notes.iter().filter(|(node, _)| cx.testimony(**node) == Testimony::InDoubt);
+                let notes = unexcused.flat_map(|(_, notes)| silent.iter().filter_map(|on| notes.get(on)));
+                Some(Excusing { notes: notes.copied().collect(), silent, doubts: doubts.clone() })
+            }
             _ => return self.roundup = None,
         };
         if self.roundup.is_none() || self.excusing != excusing {
@@ -119,14 +130,23 @@ impl Doubts {
             && cx.site().hiding(testimony).is_empty()
     }
 
+    pub fn knows_erased(&self, notes: &[u64]) -> bool {
+        notes.iter().any(|id| self.erased.values().any(|erased| erased.contains(id)))
+    }
+
     /// A snapshot of a file system can bring back a note that was erased. So a node in doubt gains none.
     fn read_notes(&mut self, cx: &Context) {
         for node in cx.members().filter(|&node| cx.directory().has_card(node)) {
             let card = &cx.directory().listings()[&node].card;
             let known = self.notes.entry(node).or_insert_with(|| card.notes.clone());
-            if card.doubt.is_some() && !card.is_excused {
-                known.retain(|on, id| card.notes.get(on) == Some(id));
-            } else if *known != card.notes {
+            if *known == card.notes {
+                continue;
+            }
+            let erased = self.erased.entry(node).or_default();
+            erased.extend(known.extract_if(.., |on, id| card.notes.get(on) != Some(id)).map(|(_, id)| id));
+            erased.drain(..erased.len().saturating_sub(MOST_ERASED));
+            if card.doubt.is_none() || card.is_excused {
+                erased.retain(|id| !card.notes.values().any(|it| it == id));
                 known.clone_from(&card.notes);
             }
         }

@@ -64,6 +64,8 @@ pub fn answer(
 pub struct Excusing {
     pub silent: Vec<NodeId>,
     pub doubts: BTreeMap<NodeId, DoubtId>,
+    /// The ids of the notes that it relies on.
+    pub notes: Vec<u64>,
 }
 
 pub struct Roundup {
@@ -196,7 +198,7 @@ impl Roundup {
     }
 
     fn has_heard_enough(&self, cx: &Context) -> bool {
-        if let Some(Excusing { silent, doubts }) = &self.excusing {
+        if let Some(Excusing { silent, doubts, .. }) = &self.excusing {
             let is_expected =
                 |(node, doubt): (_, &Option<_>)| doubt.is_none() || doubt.as_ref() == doubts.get(node);
             return self.silent(cx).all(|node| silent.contains(&node)) && self.heard.iter().all(is_expected);
@@ -250,6 +252,7 @@ impl Roundup {
                 id: self.id,
                 container: self.container.clone(),
                 ends_doubts: self.ends_doubts,
+                notes: self.excusing.as_ref().map(|it| it.notes.clone()).unwrap_or_default(),
             };
             for node in unheard.chain(keepers).collect::<BTreeSet<_>>() {
                 cx.send(node, Message::Roundup(ask.clone()));

@@ -20,6 +20,8 @@ pub enum Roundup {
         container: Option<Container>,
         /// From its answer on, the node must count no copy that was confirmed before.
         ends_doubts: bool,
+        /// The ids of the notes by which it would excuse doubts. A node that knows one to have been erased does not answer.
+        notes: Vec<u64>,
     },
     Answer {
         id: RequestId,

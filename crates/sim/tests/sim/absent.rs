@@ -173,6 +173,47 @@ fn an_image_from_an_earlier_absence_excuses_nothing() {
     });
 }
 
+/// Only one node has run all the time, and it is not the cutter.
+#[test]
+fn an_image_excuses_nothing_while_any_node_knows_that_its_note_was_erased() {
+    unsettled_case(&[Shape::of(5)], async |sim| {
+        kill(sim, DEAD).await;
+        let image = sim.world().image(RESTARTED);
+        sim.world().start(DEAD);
+        sim.sleep(SOON).await;
+        let pair = [RESTARTED, DEAD];
+        let writer = open(sim, RESTARTED).await;
+        let apart = sim.world().lose(move |from, to, _| pair.contains(&from) != pair.contains(&to));
+        writer.put("hidden", "x").await.unwrap();
+        assert_eq!(writer.home(), Some(RESTARTED));
+        writer.kill();
+        futures::join!(kill(sim, DEAD), kill(sim, RESTARTED));
+        sim.world().heal([apart]);
+        sim.world().replace_disk(RESTARTED, Some(image));
+        sim.world().start(RESTARTED);
+        sim.sleep(SOON).await;
+        futures::join!(restart(sim, HOME), restart(sim, node(0, 3)));
+        sim.sleep(SOON).await;
+        sim.world().set_paused(node(0, 4), true);
+        sim.sleep(SOON).await;
+        sim.world().set_paused(node(0, 4), false);
+        sim.sleep(SOON).await;
+        gives_no_token(sim).await;
+    });
+}
+
+/// No fix exists: see journal/restarts-beside-a-dead-node.md.
+#[test]
+#[should_panic(expected = "a token lacks an acknowledged write")]
+fn an_image_that_no_node_can_tell_from_a_restart_excuses_nothing() {
+    unsettled_case(&[Shape::of(4)], async |sim| {
+        kill(sim, DEAD).await;
+        let image = sim.world().image(RESTARTED);
+        hide_a_write(sim, image).await;
+        gives_no_token(sim).await;
+    });
+}
+
 /// The site cannot tell this from a restart, so it gives tokens. The write must not be destroyed for that.
 #[test]
 fn an_excused_doubt_still_keeps_the_dead_node_from_removal() {
