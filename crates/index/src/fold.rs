@@ -195,6 +195,7 @@ pub struct Inode {
     pub writes: u64,
     /// A hash of their keys. A rename and a late append can change the bytes and nothing else here.
     digest: u64,
+    digests: Option<Box<str>>,
 }
 
 impl Inode {
@@ -220,6 +221,7 @@ impl Inode {
             joined: None,
             writes: 0,
             digest: 0,
+            digests: None,
         }
     }
 
@@ -232,7 +234,19 @@ impl Inode {
         if let Some(until) = self.joined {
             ties.add_root(&path, born.time, until);
         }
-        Stat { path, kind, size, mtime, mode, meta, last: Some(last), lineage, dated, ties }
+        Stat {
+            path,
+            kind,
+            size,
+            mtime,
+            mode,
+            meta,
+            last: Some(last),
+            lineage,
+            dated,
+            ties,
+            digests: self.digests,
+        }
     }
 
     /// Follows the operation with this key, if that began the file. Writers who open it after an `undone` rename name
@@ -319,6 +333,7 @@ impl State {
                 inode.origin = plait_model::origin::take(&mut inode.meta).map(|it| it.brought_by(key));
                 inode.ties = Ties::take(&mut inode.meta);
                 inode.ties.begin_history(key);
+                inode.digests = plait_model::digests::take(&mut inode.meta);
                 mtime = attrs.mtime.unwrap_or(mtime);
             }
             Change::Delete => self.inode = None,
@@ -371,6 +386,9 @@ impl State {
                 {
                     inode.ties.branch = key.time;
                 }
+            }
+            if inode.writes > 0 {
+                inode.digests = None;
             }
             inode.writes += 1;
             inode.note(key);

@@ -10,6 +10,7 @@ mod compat;
 pub mod compression;
 pub mod cut;
 pub mod deep;
+pub mod digests;
 pub mod disk;
 pub mod entry;
 pub mod gaps;

@@ -98,6 +98,7 @@ impl<'a, T> Pager<'a, T> {
 /// About what an item adds to a reply.
 pub fn item_bytes(path: &Path, stat: Option<&Stat>, pieces: &[Piece]) -> usize {
     let origin = |stat: &Stat| stat.lineage.origin.as_ref().map_or(0, size_of_val) + stat.ties.weight();
+    let digests = stat.and_then(|stat| stat.digests.as_deref()).map_or(0, str::len);
     let stat = stat.map_or(0, |stat| path.as_bytes().len() + 40 + meta_bytes(&stat.meta) + origin(stat));
-    path.as_bytes().len() + stat + size_of_val(pieces)
+    path.as_bytes().len() + stat + digests + size_of_val(pieces)
 }

@@ -1,6 +1,7 @@
 //! Tests through the replica's interface. They live in the crate so that they can shrink its limits.
 
 mod deep_paths;
+mod digests;
 mod disk;
 mod history;
 mod lacking;
