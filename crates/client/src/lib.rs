@@ -75,7 +75,7 @@ pub use plait_protocol::wire::read_leases::{Notice, Scope};
 pub use port::{Port, Signal};
 pub use read::{Download, Listing, Reader};
 pub use read_leases::{ReadLeases, Recalled};
-pub use rename::{Rename, RenameRules, Renamed};
+pub use rename::{Concatenation, Rename, RenameRules, Renamed};
 pub use search::{Matches, Sums};
 pub use session::{Options, Session};
 pub use walk::{Last, Place};

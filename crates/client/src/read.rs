@@ -299,7 +299,17 @@ impl Reader {
 
     pub(crate) fn listing(&self, dir: Path, recursive: bool, detail: Detail) -> Listing {
         let (after, page) = (Some(None), VecDeque::new());
-        Listing { reader: self.clone(), dir, recursive, detail, after, limit: FIRST_PAGE, page, ahead: None }
+        Listing {
+            reader: self.clone(),
+            dir,
+            recursive,
+            detail,
+            after,
+            limit: FIRST_PAGE,
+            page,
+            ahead: None,
+            has_begun: false,
+        }
     }
 
     pub(crate) async fn layout(&self, path: Path) -> Result<Option<File>> {
@@ -341,12 +351,18 @@ pub struct Listing {
     page: VecDeque<File>,
     /// The request for the next page, which the shards work on while this one is merged and used.
     ahead: Option<Calling>,
+    has_begun: bool,
 }
 
 impl Listing {
     /// Makes the first page as short as the shards give one.
     pub(crate) fn briefly(self) -> Self {
         Self { limit: 1, ..self }
+    }
+
+    /// Leaves out the paths up to `after`, and asks for about so many `entries` at first.
+    pub fn resume(self, after: Option<Path>, entries: usize) -> Self {
+        Self { after: Some(after), limit: entries.clamp(1, limits::PAGE) as u32, ..self }
     }
 
     fn ask(&self, after: Option<Path>) -> Calling {
@@ -358,11 +374,12 @@ impl Listing {
         while self.page.is_empty()
             && let Some(after) = self.after.clone()
         {
-            let calling = self.ahead.take().unwrap_or_else(|| self.ask(after.clone()));
+            let calling = self.ahead.take().unwrap_or_else(|| self.ask(after));
             let Value::List(pages) = self.reader.finish(calling).await? else { return Err(unexpected()) };
             self.limit = (self.limit * 4).min(limits::PAGE as u32);
             // Many callers stop after one page.
-            let ahead = after.and(pages.until()).map(|until| self.ask(Some(until.clone())));
+            let reads_on = std::mem::replace(&mut self.has_begun, true);
+            let ahead = pages.until().filter(|_| reads_on).map(|until| self.ask(Some(until.clone())));
             if ahead.is_some() {
                 // The transport may share this thread.
                 tokio::task::yield_now().await;

@@ -1,6 +1,7 @@
 //! Renames and copies: they read a view, then write records that name the same stored bytes.
 
 mod claimed;
+mod concatenation;
 mod links;
 mod parts;
 mod writers;
@@ -19,6 +20,7 @@ use plait_protocol::session::Draft;
 use plait_protocol::wire::client::{Edit, Read};
 
 pub use self::claimed::{Rename, RenameRules, Renamed};
+pub use self::concatenation::Concatenation;
 use self::links::Links;
 use crate::port::unexpected;
 use crate::{Pending, Reader, Result, Session, gate};
@@ -45,6 +47,9 @@ impl Relocation {
 
     fn attrs_of(self, source: &Stat, to: &Path, links: &mut Links) -> Attrs {
         let mut attrs = source.attrs();
+        if let Some(digests) = &source.digests {
+            plait_model::digests::insert(&mut attrs.meta, digests);
+        }
         if let Some(identity) =
             source.identity_abroad().filter(|_| self == Self::Link || !self.keeps_source())
         {

@@ -262,6 +262,17 @@ impl Session {
         self.await_shown(call, "the token's writes", timeout).await
     }
 
+    /// Makes later writes depend on all that the site has published by now, in any container, and sort after it. That is
+    /// for writing on behalf of others, who may have read any of it.
+    pub async fn depend_on_published(&self) -> Result<()> {
+        self.refresh().await?;
+        let (waiter, awaited) = oneshot::channel();
+        let timeout = self.0.timeout;
+        let id =
+            self.port().act(|machine, now| machine.depend_on_view(now, now.saturating_add(timeout), waiter));
+        Calling::new(self.port(), Some(id), awaited).await.map(drop)
+    }
+
     pub(crate) async fn await_published(&self, deps: Deps, what: &str, timeout: Duration) -> Result<()> {
         self.await_shown(Call::Read { at: At::Published(deps), read: Read::Nothing }, what, timeout).await
     }
@@ -278,6 +289,11 @@ impl Session {
     /// Waits until all writes so far are in the view of every session that opens later at this site.
     pub async fn publish(&self) -> Result<()> {
         self.sync().await?;
+        self.publish_acknowledged().await
+    }
+
+    /// Likewise for the writes that are acknowledged. It waits for no others.
+    pub async fn publish_acknowledged(&self) -> Result<()> {
         self.await_arrival(self.0.timeout).await?;
         if !self.port().inspect(Machine::is_ahead) {
             return Ok(());

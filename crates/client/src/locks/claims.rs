@@ -250,6 +250,12 @@ impl Session {
         Ok(self.claim_vacant(path, Span::whole(true)).await?.for_writes_to(self, path))
     }
 
+    /// Like [`Self::claim`], whatever is at the paths. It is for a change that depends on what the holder then finds.
+    pub async fn claim_names(&self, paths: &[Path]) -> Result<Claim> {
+        let wants = paths.iter().fold(Wants::default(), |wants, path| wants.name(path, Span::whole(true)));
+        self.acquire(wants, self.0.timeout).await
+    }
+
     /// Like [`Self::claim`], for a file that need not be the only one made there. It does not wait for an early session
     /// or an absent node, and no write fails if it is lost.
     pub async fn claim_loosely(&self, path: &Path) -> Result<Claim> {

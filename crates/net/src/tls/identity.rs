@@ -5,6 +5,7 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
+use ::aws_lc_rs::hmac;
 use plait_model::access::{Credential, FormerKeys, Policy};
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
@@ -72,6 +73,12 @@ impl Identity {
 
     pub fn credential(&self) -> Credential {
         self.trust.state().keys.credential.clone()
+    }
+
+    /// A secret that every holder of the private key can compute, and that tells nothing of the key.
+    pub fn derive_secret(&self, purpose: &str) -> Vec<u8> {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, self.file.key.secret_der());
+        hmac::sign(&key, purpose.as_bytes()).as_ref().into()
     }
 
     /// A cluster is named after its authority. These are that name, and those of its other and earlier authorities.

@@ -66,13 +66,27 @@ impl<W> Session<W> {
         self.next_id
     }
 
+    /// Asks for the latest view. Once that has come, the next write depends on its whole cut.
+    pub fn depend_on_view(&mut self, now: Now, deadline: Now, waiter: W) -> CallId {
+        let call = Call::Read { at: At::Latest, read: Read::View };
+        if self.ended.is_some() {
+            return self.call(now, call, deadline, waiter);
+        }
+        self.send_call(now, (call, true), deadline, Some(waiter));
+        self.next_id
+    }
+
     pub(super) fn start_call(&mut self, now: Now, call: Call, deadline: Now, waiter: Option<W>) {
+        self.send_call(now, (call, waiter.is_none()), deadline, waiter);
+    }
+
+    fn send_call(&mut self, now: Now, (call, whole): (Call, bool), deadline: Now, waiter: Option<W>) {
         self.begin_waiting(now);
         self.next_id += 1;
         let (id, basis, mut call) = (self.next_id, self.past.basis(), self.past.adapt(call));
         let quiet_until = wait_of(&mut call).map_or(now, |wait| now.saturating_add(*wait));
         let calling = Calling {
-            basis: Basis { whole: waiter.is_none(), ..basis },
+            basis: Basis { whole, ..basis },
             call,
             since: now,
             deadline,
@@ -112,7 +126,9 @@ impl<W> Session<W> {
             if let Value::Time { site_is_waiting: false } = response.value {
                 self.heard_time(calling.since);
             }
-            if let (Call::Gather | Call::GatherUnheld, Some(view)) = (&calling.call, &response.view) {
+            let is_dependency = matches!(calling.call, Call::Gather | Call::GatherUnheld)
+                || (calling.basis.whole && calling.waiter.is_some());
+            if let Some(view) = response.view.as_ref().filter(|_| is_dependency) {
                 self.past.collapse(view.cut.clone());
             }
         }
