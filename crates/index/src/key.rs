@@ -13,6 +13,7 @@
 //! unmet    6 0 0 | as in the key of a departure's record
 //! dismiss  7 | as in the key of a dismissal's record
 //! author   8 | container | 0 | lane | log | 0 | 0
+//! doubtful 9 | as in the key of the write's record
 //! ```
 
 use plait_model::codec::Damaged;
@@ -54,6 +55,11 @@ pub fn dismissals(name: &[u8]) -> Vec<u8> {
 /// The name that it stands for, if it is such a one.
 pub fn dismissed(name: &[u8]) -> Option<&[u8]> {
     name.strip_prefix(&[7])
+}
+
+/// Stands for a name in the rows of its [doubtful](crate::void_writes::doubtful) writes.
+pub fn doubtful(name: &[u8]) -> Vec<u8> {
+    [&[9], name].concat()
 }
 
 /// Stands for a name in the row of a log's author.

@@ -29,6 +29,7 @@ use crate::summaries::Summaries;
 use crate::table::{DiskTable, Frontier, MemoryTable, Rows, Table};
 use crate::tuning::Tuning;
 use crate::vacancies::Vacancies;
+use crate::void_writes::doubtful;
 use crate::voided::Voids;
 use crate::{authors, dismissals, key, priority, query};
 
@@ -49,6 +50,8 @@ pub struct Replica {
     census: Mutex<Option<Census>>,
     dir: Option<PathBuf>,
     pruned: Pruned,
+    /// By what a survey may be pruning. It rises only while no entries are being applied.
+    pruning: Pruned,
     summaries: Summaries,
     vacancies: Vacancies,
     recent: Recent,
@@ -105,6 +108,7 @@ impl Replica {
             folders: Folders::default(),
             contested: Contested::new(tuning.writer_slots),
             pruned: Pruned::default(),
+            pruning: Pruned::default(),
             summaries: Summaries::new(tuning.summary_bytes),
             tuning,
         }
@@ -220,6 +224,7 @@ impl Replica {
             Finder { table: &*self.table, rows: &mut rows, pruned: &self.pruned, kept: Vec::new() };
         finder.take(&incoming, |name| voids.may_be_at(name))?;
         let late = finder.kept;
+        doubtful::note(&*self.table, [&self.pruned, &self.pruning], &incoming, &mut rows)?;
         self.table.write(&rows, lane, to)?;
         self.announce_late(&late);
         let records = || {
@@ -361,6 +366,10 @@ impl Replica {
             return Err(Error::Revived);
         } else if is_behind || !retained.follows(&self.pruned.by()) {
             return Ok(None);
+        }
+        if prunes {
+            let _still = self.applying.lock();
+            self.pruning.raise(retained, history, lost);
         }
         self.recent.forget_below(&retained.floor);
         let (table, dir, tuning) = (&*self.table, self.dir.as_deref(), &self.tuning);

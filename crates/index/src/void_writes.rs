@@ -3,6 +3,8 @@
 //! Whoever replaces, deletes or renames a file has not seen such a write, so only a dismissal ends it. The records that
 //! made it void stay with it, or it would pass for one that had shown.
 
+pub mod doubtful;
+
 use std::collections::BTreeSet;
 
 use plait_model::change::Verb;
@@ -28,6 +30,7 @@ struct Known {
     /// With the keys of the puts and deletes among them, newest first.
     ends: Option<(Ends, Vec<OrderKey>)>,
     dismissed: Option<Dismissed>,
+    doubtful: Option<BTreeSet<OrderKey>>,
     renames: Option<Vec<Rename>>,
     /// The lowest key of an end that a void write above rests on.
     lowest_cause: Option<OrderKey>,
@@ -115,7 +118,7 @@ impl<'a> VoidWrites<'a> {
 
     /// The lowest key that it takes to find the write void, unless a rename has taken it along all the same.
     fn cause(&mut self, record: &Record, born: OrderKey) -> Result<Option<OrderKey>> {
-        let (table, Known { name, ends, .. }, write) = (self.table, &mut self.path, record.key);
+        let (table, Known { name, ends, doubtful, .. }, write) = (self.table, &mut self.path, record.key);
         let (ends, resets) = match ends {
             Some(ends) => ends,
             None => ends.insert(sound_ends(table, name, self.sight.lost, &self.may_void)?),
@@ -128,8 +131,18 @@ impl<'a> VoidWrites<'a> {
             (born, None)
         } else if let Some(end) = ends.emptyings(born, write).next().filter(|_| record.change.has_offset()) {
             (born, Some(end.key))
+        } else if let Some(rename) = ends.causes(born, false, write).find(|end| end.key < write) {
+            // The put or the rewrite that it took along may be pruned.
+            (rename.key, None)
         } else {
-            return Ok(None);
+            let doubtful = match doubtful {
+                Some(keys) => keys,
+                None => doubtful.insert(doubtful::at(table, name)?),
+            };
+            if !doubtful.contains(&write) {
+                return Ok(None);
+            }
+            (write, None)
         };
         let carries = |rename: &Rename| {
             rename.carries(born, emptying.is_some(), write)

@@ -35,7 +35,7 @@ pub struct Reason {
 }
 
 /// Adds the note that `end` makes a write void.
-fn note(rows: &mut Rows, name: &[u8], (key, position): (OrderKey, Position), born: OrderKey, end: &End) {
+pub fn note(rows: &mut Rows, name: &[u8], (key, position): (OrderKey, Position), born: OrderKey, end: &End) {
     let mut row = key::VOIDED.to_vec();
     key::push_late_record(&mut row, key, position, end.position);
     let truncation = end.truncator().map(|_| codec::encode(&end.key)).unwrap_or_default();

@@ -79,7 +79,7 @@ fn was_ended(now: Reader, before: Reader, name: &[u8]) -> Result<bool> {
 /// A place at or before the first new byte, or `None` if the file did more than grow.
 fn first_gain(now: Reader, before: Reader, name: &[u8], version: &Version) -> Result<Option<GrowthCursor>> {
     let old = before.version(name)?;
-    if old.emptied != version.emptied {
+    if old.emptied != version.emptied && takes_other_bytes(now, before, name, version, &old)? {
         return Ok(None);
     }
     let (Some(old), Some(new)) = (&old.state.inode, &version.state.inode) else { return Ok(None) };
@@ -106,6 +106,20 @@ fn first_gain(now: Reader, before: Reader, name: &[u8], version: &Version) -> Re
     // The counts differ if a new delete or rename took away a write that the follower was shown.
     let intact = only_grew && new.writes == old.writes + gained;
     Ok(intact.then_some(GrowthCursor { key: first.unwrap_or(new.last), ..GrowthCursor::default() }))
+}
+
+/// Whether void truncations have emptied an append that the follower was shown, or no longer empty one.
+fn takes_other_bytes(now: Reader, before: Reader, name: &[u8], new: &Version, old: &Version) -> Result<bool> {
+    let empty_appends = |reader: Reader, version| -> Result<Vec<OrderKey>> {
+        let mut keys = Vec::new();
+        reader.replay(name, version, Wanted::KeysFrom(OrderKey::default()), |record, edit, _| {
+            let is_empty = matches!(record.change, Change::Append { .. }) && record.size() == 0;
+            keys.extend(edit.filter(|_| is_empty && record.is_in(&before.sight.view.cut)).map(|_| record.key));
+            Ok(Continue(()))
+        })?;
+        Ok(keys)
+    };
+    Ok(empty_appends(before, old)? != empty_appends(now, new)?)
 }
 
 fn gains(

@@ -19,7 +19,7 @@ use crate::error::Result;
 use crate::history::Reader;
 use crate::late::{self, Rename, has_record};
 use crate::table::Cursor;
-use crate::void_writes::sound_ends;
+use crate::void_writes::{doubtful, sound_ends};
 use crate::voided::{self, CAUSES, Reason};
 use crate::{key, record};
 
@@ -92,7 +92,9 @@ impl<'a> Notes<'a> {
         let (Reader { table, sight, .. }, name) = (self.now, voided::name(value)?);
         let reason = voided::reason(value)?.filter(|it| it.is_rewrite || !sight.lost.is_empty());
         let Some(Reason { born, is_rewrite, .. }) = reason else { return Ok(false) };
-        if !self.sound.contains_key(name) {
+        if doubtful::at(table, name)?.contains(&write) {
+            return Ok(false);
+        } else if !self.sound.contains_key(name) {
             self.sound.insert(name.into(), sound_ends(table, name, sight.lost, |at| sight.has(at))?.0);
         }
         Ok(self.sound[name].causes(born, is_rewrite, write).next().is_none()

@@ -136,6 +136,68 @@ fn a_void_write_outlasts_all_that_follows_at_its_path() {
 }
 
 #[test]
+fn a_void_write_is_kept_whenever_the_records_that_made_it_void_are_pruned() {
+    let rotate = |script: &mut Script, time| {
+        store(script, 0, time, append(300, 4));
+        depart(script, 0, time + 1, Freight::default());
+    };
+    let sequels: [&dyn Fn(&mut Script); 4] = [
+        &|script| store(script, 0, 6, Change::Delete),
+        &|script| store(script, 0, 6, put(Vec::new())),
+        &|script| rotate(script, 6),
+        &|script| rotate(script, 3),
+    ];
+    for (number, sequel) in sequels.iter().enumerate() {
+        for end in [Change::Delete, put(Vec::new()), Change::Rewrite] {
+            let mut script = script();
+            script.write(0, 2, "f", end.clone());
+            sequel(&mut script);
+            script.cut.time = 7;
+            assert_eq!(kept(&script), [0; 0]);
+            store(&mut script, 1, 5, write_at(0, vec![data(200, 4)]).to_file(BORN));
+            for time in [8, 9] {
+                let copy = (Form::Writes, bytes(&[data(200, 4)]));
+                assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]), "{number} {end:?}");
+                assert!(is_in_status(&script.now()), "{number} {end:?}");
+                script.write(0, time, "f", Change::Delete);
+                script.replica = script.replica.checkpoint_copy();
+            }
+            let void = listed(&script.now()).remove(0);
+            dismiss(&mut script, 10, &void);
+            assert_eq!((kept(&script), copies(&script.now())), (vec![], vec![]));
+            assert!(!is_in_status(&script.now()));
+        }
+    }
+}
+
+#[test]
+fn a_void_write_that_is_still_in_the_write_buffer_keeps_what_made_it_void() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut script = Script::new(Replica::open(dir.path()).unwrap());
+    for (time, change) in [(1, put(vec![data(100, 4)])), (2, put(Vec::new())), (4, Change::Delete)] {
+        script.write(0, time, "f", change.clone());
+        script.write(2, time, "worth pruning", change);
+    }
+    // Closing the replica empties its buffer.
+    script.replica = Replica::in_memory();
+    script.replica = Replica::open(dir.path()).unwrap();
+    store(&mut script, 1, 3, append(200, 4).to_file(BORN));
+    let copy = (Form::Appends, bytes(&[data(200, 4)]));
+    assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]));
+}
+
+#[test]
+fn a_write_that_only_crosses_a_delete_is_not_kept_for_an_earlier_pruning() {
+    let mut script = script();
+    script.write(0, 2, "f", put(vec![data(300, 4)]));
+    script.cut.time = 3;
+    assert_eq!(kept(&script), [300]);
+    script.write(0, 4, "f", Change::Delete);
+    store(&mut script, 1, 3, append(200, 4).to_file(OrderKey { time: 2, session: 0 }));
+    assert_eq!((kept(&script), copies(&script.now())), (vec![], vec![]));
+}
+
+#[test]
 fn a_rename_takes_no_void_write_whose_writer_has_since_truncated_the_file() {
     let mut script = script();
     script.write(0, 2, "f", Change::Rewrite);

@@ -410,7 +410,7 @@ impl Check<'_> {
                 && self.world.visible(&self.asker.view).any(|it| it.key == gain && in_since(it))
         };
         let grew = old.stat.is_some() == new.stat.is_some()
-            && (old.emptied == new.emptied || new.stat.is_none())
+            && old.writes.keys().all(|key| old.emptied.contains(key) == new.emptied.contains(key))
             && old.writes.keys().all(|key| new.writes.contains_key(key))
             && gains.iter().all(|(key, added)| added.is_some() && !is_overwritten(**key) && !was_void(**key));
         let expected =
@@ -470,6 +470,11 @@ fn run(seed: u64, mut replica: Replica, restart: impl Fn(Replica) -> Replica) {
             world.check(&replica);
         }
     }
+}
+
+#[test]
+fn a_follower_goes_on_when_a_late_delete_ends_a_truncation_that_took_nothing() {
+    run(2898355181535266460, Replica::in_memory(), |replica| replica.checkpoint_copy());
 }
 
 fn tunings() -> impl Strategy<Value = Tuning> {

@@ -18,7 +18,7 @@ pub struct Folded {
     pub writes: BTreeMap<OrderKey, Option<Vec<Byte>>>,
     /// The operations whose effect a reader can tell.
     pub evident: Vec<OrderKey>,
-    /// The void truncations since the last put or delete that may have taken bytes.
+    /// The appends whose bytes void truncations have taken.
     pub emptied: Vec<OrderKey>,
 }
 
@@ -76,6 +76,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         if let Change::Append { pieces } = &mut change
             && is_emptied(key)
         {
+            file.emptied.extend((!bytes(pieces).is_empty()).then_some(key));
             pieces.clear();
         }
         if let Some(born) = to_file {
@@ -91,7 +92,6 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                     && (stat.kind == Kind::File || matches!(change, Change::SetAttrs { .. }))
             };
             if is_moved(born) || is_overtaken(key) || !file.stat.as_ref().is_some_and(is_it) {
-                file.emptied.extend((has_seen && (is_ended(born, key) || is_overtaken(key))).then_some(key));
                 if let Some(stat) = file.stat.as_mut().filter(|_| has_seen) {
                     stat.lineage.digest = digest(stat.lineage.digest, key);
                     file.evident.push(key);

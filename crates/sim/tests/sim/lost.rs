@@ -1,6 +1,6 @@
 //! Writes that cannot show, and that `plait lost` gives instead.
 
-use plait_client::LostWrite;
+use plait_client::{Error, LostWrite};
 use plait_model::SiteId;
 use plait_sim::{Fullness, node, noise, users};
 
@@ -127,6 +127,36 @@ fn a_void_write_outlasts_freeing_and_its_site() {
         sim.retire(HERE).await;
         assert_eq!(read(sim, node(1, 0), "log").await.as_deref(), Some("second"));
         lists_only(sim, node(1, 0), "log", &data).await;
+    });
+}
+
+#[test]
+fn the_copy_of_a_void_write_says_whether_its_bytes_are_out_of_reach_or_gone() {
+    unsettled_case(&[BRIEF, BRIEF], async |sim| {
+        let writer = open(sim, HOME).await;
+        writer.put("log", "first").await.unwrap();
+        let born = writer.session.latest().stat("log").await.unwrap().lineage.born.unwrap();
+        writer.put("log", "second").await.unwrap();
+        writer.flush(SOON).await.unwrap();
+        fill(sim, THERE.0, Fullness::Small);
+        sim.sleep(SOON).await;
+        writer.write("log", Effect::ToFile(born, append("in vain").into())).await.unwrap();
+        writer.put("log", "").await.unwrap();
+        sim.sleep(AGES * 2).await;
+        writer.kill();
+        sim.world().destroy_site(HERE);
+        let copy = async || {
+            let reader = open(sim, node(1, 0)).await;
+            let mut lost = reader.session.lost().await.unwrap();
+            let [write] = lost.rest().await.unwrap().try_into().unwrap();
+            lost.download(&write).await.err()
+        };
+        let error = copy().await;
+        assert!(matches!(&error, Some(Error::Unavailable(why)) if why.contains("retire")), "{error:?}");
+        sim.retire(HERE).await;
+        sim.sleep(SOON).await;
+        let error = copy().await;
+        assert!(matches!(error, Some(Error::Lost(_))), "{error:?}");
     });
 }
 

@@ -43,6 +43,17 @@ fn candidates(cx: &Context, block: &Block) -> Vec<NodeId> {
     nodes
 }
 
+/// Whether a block that no node has given is gone.
+#[derive(PartialEq)]
+pub enum Absence {
+    /// Every node of the cluster is up, and none has it.
+    Certain,
+    /// No node that is known to hold its batch has it.
+    Likely,
+    /// A node that is down may well have it.
+    OutOfReach,
+}
+
 #[derive(Default)]
 pub struct Fetcher {
     /// By the reading that wants them.
@@ -156,22 +167,22 @@ impl Fetcher {
         None
     }
 
-    /// The readings for one of whose blocks every holder has been asked in vain.
-    pub fn hopeless(&self, cx: &Context) -> impl Iterator<Item = u64> {
-        let is_hopeless = |Fetch { lacking, denials: (block, nodes), .. }: &Fetch| {
-            block.filter(|block| lacking.contains_key(block)).is_some_and(|block| {
-                let mut holders = cx
-                    .directory()
-                    .holders(block.lane)
-                    .filter(|(_, held)| held.run_from(block.offset) > block.offset)
-                    .peekable();
-                holders.peek().is_some() && holders.all(|(node, _)| nodes.contains(&node))
-            })
+    /// The readings for one of whose blocks every holder that is up has been asked in vain.
+    pub fn hopeless(&self, cx: &Context) -> impl Iterator<Item = (u64, Absence)> {
+        let absence = |Fetch { lacking, denials: (block, denied), .. }: &Fetch| {
+            let (block, directory) = (block.filter(|block| lacking.contains_key(block))?, cx.directory());
+            let holders = directory.holders(block.lane).filter(|(_, held)| held.run_from(block.offset) > block.offset);
+            let (holders, unheard): (Vec<_>, Vec<_>) = holders.map(|(node, _)| node).partition(|it| denied.contains(it));
+            if !unheard.is_empty() {
+                unheard.iter().all(|&node| !directory.is_up(node)).then_some(Absence::OutOfReach)
+            } else if cx.topology().member_ids().all(|node| directory.is_up(node) && directory.has_card(node)) {
+                Some(Absence::Certain)
+            } else {
+                Some(if holders.is_empty() { Absence::OutOfReach } else { Absence::Likely })
+            }
         };
-        self.fetches
-            .iter()
-            .filter(move |(_, fetch)| fetch.rounds > 1 && is_hopeless(fetch))
-            .map(|(&reading, _)| reading)
+        let repeated = self.fetches.iter().filter(|(_, fetch)| fetch.rounds > 1);
+        repeated.filter_map(move |(&reading, fetch)| Some((reading, absence(fetch)?)))
     }
 
     pub fn cancel(&mut self, reading: u64) -> Option<Blocks> {

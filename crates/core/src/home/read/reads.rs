@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use super::abridger::Abridger;
 use super::asker::{Answered, Asker, Tag};
 use super::budget::{Budget, Limits};
-use super::fetcher::{Blocks, Fetcher};
+use super::fetcher::{Absence, Blocks, Fetcher};
 use super::reading::{Cost, LEAST_WEIGHT, Reading, Step};
 use super::shortcut::Shortcut;
 use crate::lane::keeper::Keepers;
@@ -28,6 +28,8 @@ use crate::state::pace::Pacer;
 /// After this a session tries through another node; sooner if this one seems to be cut off.
 const GIVE_UP_AFTER: Duration = ms(10_000);
 const GIVE_UP_IF_STALE: Duration = ms(1000);
+/// While only nodes that are down can have its bytes. A node that is itself cut off has given up by then.
+const GIVE_UP_ON_LOST_WRITE: Duration = ms(2500);
 /// The time set aside for a subscription's turn, and for each shard that it asks. The more there are, the
 /// less often each has its turn, so that they never take all of the node.
 const TURN_COST: Duration = Duration::from_micros(80);
@@ -453,13 +455,24 @@ impl Reads {
         }
     }
 
-    /// History is not sought or repaired like the present, so its bytes may be nowhere.
+    /// History and lost writes are not sought or repaired like the present, so their bytes may be nowhere.
     fn end_those_of_freed_versions(&mut self, cx: &mut Context) {
-        let hopeless =
-            self.fetcher.hopeless(cx).filter(|id| self.running.get(id).is_some_and(|it| it.is_of_the_past()));
-        for id in hopeless.collect::<Vec<_>>() {
+        for (id, absence) in self.fetcher.hopeless(cx).collect::<Vec<_>>() {
+            let Some(reading) = self.running.get(&id) else { continue };
+            let error = if reading.is_of_the_past() && absence != Absence::OutOfReach {
+                Error::Expired("no site's history has the bytes of that version any more".into())
+            } else if reading.is_of_a_lost_write() && absence == Absence::Certain {
+                Error::Lost("no site has all the bytes of that write any more".into())
+            } else if reading.is_of_a_lost_write() && cx.now() > reading.since + GIVE_UP_ON_LOST_WRITE {
+                Error::NeedsOperator(
+                    "no node that answers has the bytes of that write; if a site is gone for good, retire it and \
+                     run `plait admin declare-lost`"
+                        .into(),
+                )
+            } else {
+                continue;
+            };
             self.fetcher.cancel(id);
-            let error = Error::Expired("no site's history has the bytes of that version any more".into());
             self.take_step(cx, id, Step::Done(Err(error)));
         }
     }

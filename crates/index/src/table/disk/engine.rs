@@ -255,8 +255,25 @@ impl Engine {
         }
     }
 
-    /// Merges all runs into one, through `sieve`.
+    /// Returns once all rows that were written before are in runs.
+    fn empty_buffers(&self) -> Result<()> {
+        let (mut control, last) = (self.control.lock(), self.layers().buffer.clone());
+        while let layers = self.layers()
+            && layers.sealed.iter().chain([&layers.buffer]).any(|buffer| Arc::ptr_eq(buffer, &last))
+        {
+            if let Some(failure) = control.damage.as_ref().or(control.flush_failure.as_ref()) {
+                return Err(failure.repeat());
+            } else if control.sealed.is_none() {
+                self.seal(&mut control);
+            }
+            self.changed.wait(&mut control);
+        }
+        Ok(())
+    }
+
+    /// Merges all rows into one run, through `sieve`. A new row can be the reason to keep an old one.
     pub fn prune(&self, sieve: Sieve) -> Result<()> {
+        self.empty_buffers()?;
         let mut control = self.control.lock();
         self.changed.wait_while(&mut control, |control| control.merging && control.damage.is_none());
         control.merging = true;

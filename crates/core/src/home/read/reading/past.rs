@@ -14,6 +14,11 @@ impl Reading {
         self.basis.as_of.is_some()
     }
 
+    /// Like a past version, a lost write may have bytes that no site keeps.
+    pub fn is_of_a_lost_write(&self) -> bool {
+        matches!(self.read, Read::Lost(_))
+    }
+
     /// No write may name the bytes that only history keeps, and the past does not change.
     pub(super) fn check_past(&self) -> Result<(), Error> {
         use Read::*;
