@@ -125,15 +125,18 @@ impl<'a> VoidWrites<'a> {
         };
         let reset = resets.get(resets.partition_point(|&key| key >= write)).filter(|&&key| key > born);
         let absent = Absent::declared(self.sight.lost);
-        let (cause, emptying) = if let Some(&reset) = reset {
-            (reset, None)
+        // A rename may have seen this, and not the put that makes the write void as well.
+        let emptying = ends.emptyings(born, write).next().filter(|_| record.change.has_offset());
+        let emptying = emptying.map(|end| end.key);
+        let cause = if emptying.is_some() {
+            born
+        } else if let Some(&reset) = reset {
+            reset
         } else if !absent.is_empty() && !record::has_beginning(table, name, born, absent, |_| true)?.0 {
-            (born, None)
-        } else if let Some(end) = ends.emptyings(born, write).next().filter(|_| record.change.has_offset()) {
-            (born, Some(end.key))
+            born
         } else if let Some(rename) = ends.causes(born, false, write).find(|end| end.key < write) {
             // The put or the rewrite that it took along may be pruned.
-            (rename.key, None)
+            rename.key
         } else {
             let doubtful = match doubtful {
                 Some(keys) => keys,
@@ -142,7 +145,7 @@ impl<'a> VoidWrites<'a> {
             if !doubtful.contains(&write) {
                 return Ok(None);
             }
-            (write, None)
+            write
         };
         let carries = |rename: &Rename| {
             rename.carries(born, emptying.is_some(), write)

@@ -20,5 +20,8 @@ empties the write buffers. A rename below a write counts as a cause, unless it c
 
 The price is that so late a write is listed even if it was only overwritten. Whoever overwrote it had not seen it either.
 
-**Tests.** `a_void_write_is_kept_whenever_the_records_that_made_it_void_are_pruned`, `a_void_write_that_is_still_in_the_write_buffer_keeps_what_made_it_void` and
+Seed 11000044 looked the same and had nothing to do with pruning. A write had lost to a rewrite, a put at another site made it void as well, and a rename had seen only the
+rewrite. The put was found first, so the rewrite was never looked for, and the write passed for one that the rename had taken along. Rewrites are now looked for first.
+
+**Tests.** `a_rename_takes_no_write_that_had_lost_to_a_rewrite_though_an_unseen_put_voids_it_too`, `a_void_write_is_kept_whenever_the_records_that_made_it_void_are_pruned`, `a_void_write_that_is_still_in_the_write_buffer_keeps_what_made_it_void` and
 `a_write_that_only_crosses_a_delete_is_not_kept_for_an_earlier_pruning`.

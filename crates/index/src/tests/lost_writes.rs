@@ -209,6 +209,17 @@ fn a_rename_takes_no_void_write_whose_writer_has_since_truncated_the_file() {
     assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]));
 }
 
+#[test]
+fn a_rename_takes_no_write_that_had_lost_to_a_rewrite_though_an_unseen_put_voids_it_too() {
+    let mut script = script();
+    script.write(0, 2, "f", Change::Rewrite);
+    store(&mut script, 1, 4, write_at(0, vec![data(200, 4)]).to_file(BORN));
+    depart(&mut script, 1, 5, Freight::default());
+    script.write(2, 3, "f", put(Vec::new()));
+    let copy = (Form::Writes, bytes(&[data(200, 4)]));
+    assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]));
+}
+
 /// Renames `f` as a session would that sees everything.
 fn depart(script: &mut Script, writer: u64, time: u64, freight: Freight) {
     let file = script.now().file("f", Detail::Layout).0.unwrap();
