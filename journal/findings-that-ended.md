@@ -62,3 +62,8 @@ With 64 reads of pages waiting, a page could be older than one that was read bef
 
 A void write left `plait lost` when its path was used again, seed 7003892 listed a write that was in a late file, and the status listed as void one that had applied.
 [All three now go by the records](lost-writes.md#a-void-write-under-later-records).
+
+Seeds 716 and 11000044 left a void write out of `plait lost`. [It is now kept, whatever has been pruned](bugs/renames/a_void_write_is_kept_whenever_the_records_that_made_it_void_are_pruned.md).
+In seed 8100758 the copy of one timed out, and [now says why it fails](bugs/stalls/the_copy_of_a_void_write_says_whether_its_bytes_are_out_of_reach_or_gone.md).
+
+A follower was told to start over needlessly. [Only a change to what it was shown does that now](bugs/views/a_follower_goes_on_when_a_late_delete_ends_a_truncation_that_took_nothing.md).

@@ -23,7 +23,6 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 ## Progress
 
 - A batch from before 0.10.0 stays listed as missing if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
-- A follower of an empty file can be told to start over needlessly, when a late delete ends a truncation that had no effect. `a_replica_in_memory_answers_as_the_reference_does` then fails, as it did once with the seed 2898355181535266460.
 - After most of a site starts, changes of name wait 2 s for read leases to end, though `plait health --strict` passes sooner.
 - In overload, visibility takes [nearly twice as long](cost-of-one-seal.md) as in 0.8.0, and the hand-off's `backlog_grows` can miss that. Not traced.
 - A mount once took 100 s to end after a lazy unmount. Four more runs did not show it.
@@ -97,9 +96,7 @@ At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four causes were traced,
 | 516 at `da1323f7` | A dismissed void write keeps its 4 bytes. Its file's beginning was declared lost, and nothing has ended the path. |
 | 723, 1186 at `da1323f7`; 389 at `764812ef` | A hand-off times out. Not traced. |
 | 187, just before `6d108245` | Reads time out after `declare-lost` while a node is down. Partly traced. |
-| 716 at `81d6c68e` | A void write that arrives after the retention window, under a later delete, is not listed. The puts that made it void have probably been pruned. |
 | 8100368 at `4f951f29` | A read times out. Not traced. |
-| 8100758 at `4f951f29` | A full site took a void write without its bytes, the path was written anew, and the writer's site was destroyed. The entry is listed, but its copy times out, since nobody declares those bytes lost. |
 
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
 

@@ -114,7 +114,9 @@ fn takes_other_bytes(now: Reader, before: Reader, name: &[u8], new: &Version, ol
         let mut keys = Vec::new();
         reader.replay(name, version, Wanted::KeysFrom(OrderKey::default()), |record, edit, _| {
             let is_empty = matches!(record.change, Change::Append { .. }) && record.size() == 0;
-            keys.extend(edit.filter(|_| is_empty && record.is_in(&before.sight.view.cut)).map(|_| record.key));
+            keys.extend(
+                edit.filter(|_| is_empty && record.is_in(&before.sight.view.cut)).map(|_| record.key),
+            );
             Ok(Continue(()))
         })?;
         Ok(keys)

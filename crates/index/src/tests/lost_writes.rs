@@ -157,7 +157,11 @@ fn a_void_write_is_kept_whenever_the_records_that_made_it_void_are_pruned() {
             store(&mut script, 1, 5, write_at(0, vec![data(200, 4)]).to_file(BORN));
             for time in [8, 9] {
                 let copy = (Form::Writes, bytes(&[data(200, 4)]));
-                assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]), "{number} {end:?}");
+                assert_eq!(
+                    (kept(&script), copies(&script.now())),
+                    (vec![200], vec![copy]),
+                    "{number} {end:?}"
+                );
                 assert!(is_in_status(&script.now()), "{number} {end:?}");
                 script.write(0, time, "f", Change::Delete);
                 script.replica = script.replica.checkpoint_copy();

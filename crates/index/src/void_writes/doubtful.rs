@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use plait_model::change::Verb;
 use plait_model::OrderKey;
+use plait_model::change::Verb;
 
 use crate::absent::Absent;
 use crate::ends::{End, rows_above};

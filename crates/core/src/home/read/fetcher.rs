@@ -171,11 +171,14 @@ impl Fetcher {
     pub fn hopeless(&self, cx: &Context) -> impl Iterator<Item = (u64, Absence)> {
         let absence = |Fetch { lacking, denials: (block, denied), .. }: &Fetch| {
             let (block, directory) = (block.filter(|block| lacking.contains_key(block))?, cx.directory());
-            let holders = directory.holders(block.lane).filter(|(_, held)| held.run_from(block.offset) > block.offset);
-            let (holders, unheard): (Vec<_>, Vec<_>) = holders.map(|(node, _)| node).partition(|it| denied.contains(it));
+            let holders =
+                directory.holders(block.lane).filter(|(_, held)| held.run_from(block.offset) > block.offset);
+            let (holders, unheard): (Vec<_>, Vec<_>) =
+                holders.map(|(node, _)| node).partition(|it| denied.contains(it));
             if !unheard.is_empty() {
                 unheard.iter().all(|&node| !directory.is_up(node)).then_some(Absence::OutOfReach)
-            } else if cx.topology().member_ids().all(|node| directory.is_up(node) && directory.has_card(node)) {
+            } else if cx.topology().member_ids().all(|node| directory.is_up(node) && directory.has_card(node))
+            {
                 Some(Absence::Certain)
             } else {
                 Some(if holders.is_empty() { Absence::OutOfReach } else { Absence::Likely })
