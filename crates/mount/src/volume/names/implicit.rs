@@ -8,6 +8,7 @@ use fuser::Errno;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use plait_client::{Path, Stat};
+use plait_model::OrderKey;
 use plait_model::late::Fate;
 use plait_model::path::ancestors;
 
@@ -23,7 +24,8 @@ impl Volume {
     /// Whether it is certain that neither `dir` nor a directory above it has been renamed or removed since `anchor`.
     pub(super) async fn has_stayed_in_place(&self, dir: &Path, anchor: &Anchor) -> Result<bool> {
         // A removal that arrives late can be older than the anchor, but not older than what it removed.
-        let since = anchor.tenant.as_ref().map_or(anchor.since, |&(_, born)| born.min(anchor.since));
+        // Without a tenant, one may have come between the look-up that found the directory and its anchor, so all count.
+        let since = anchor.tenant.as_ref().map_or(OrderKey::default(), |&(_, born)| born.min(anchor.since));
         let above = ancestors(dir.as_bytes()).filter_map(|dir| Path::file(dir).ok());
         let fate = async |dir: Path| self.session.fate_of_dir(&dir, since).await.map_err(errno);
         let fates = try_join_all(above.chain([dir.clone()]).map(fate).collect::<Vec<_>>()).await?;
