@@ -36,6 +36,8 @@ pub struct Record {
 pub struct Sim {
     world: Rc<RefCell<World>>,
     spawner: LocalSpawner,
+    /// That of the sessions which this handle opens.
+    pub(crate) timeout: Duration,
 }
 
 impl Sim {
@@ -46,7 +48,7 @@ impl Sim {
     pub fn run(seed: u64, sites: &[Shape], trace: Trace, script: impl AsyncFnOnce(Sim) + 'static) -> Record {
         let mut pool = LocalPool::new();
         let world = Rc::new(RefCell::new(World::new(seed, shape::topology(sites), sites[0], trace)));
-        let sim = Sim { world, spawner: pool.spawner() };
+        let sim = Sim { world, spawner: pool.spawner(), timeout: crate::client::TIMEOUT };
         let (finish, mut finished) = oneshot::channel();
         sim.spawn(script(sim.clone()).map(|()| _ = finish.send(())));
         loop {
@@ -59,6 +61,10 @@ impl Sim {
             }
             assert!(world.run_until_a_task_wakes(LONGEST_RUN), "progress: a call never ended");
         }
+    }
+
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
     }
 
     /// It must not be held across an `await`.

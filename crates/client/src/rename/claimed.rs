@@ -3,11 +3,13 @@
 //! Its caller takes turns with it: after [`Rename::claim`] or [`Rename::recover`] the caller checks whatever else
 //! must hold, and then calls [`Rename::commit`]. Once it is done, [`Rename::finish`] tells the site.
 
+mod rivals;
+
 use futures::future::try_join_all;
 use plait_model::query::Stat;
 use plait_model::{OrderKey, Path};
-use plait_protocol::Error;
-use plait_protocol::wire::locks::Span;
+use plait_protocol::wire::locks::{LEASE, Span};
+use plait_protocol::{Error, Now};
 use tokio::runtime::Handle;
 
 use super::writers::{PATIENCE, if_prompt, outermost};
@@ -55,6 +57,12 @@ pub struct Rename {
     /// The site's one right to rename hard links. Two names that moved at once would each tell the other's old path.
     links: Option<Claim>,
     sent: Vec<Sent>,
+    /// The old paths of all that its last attempt has moved.
+    sources: Vec<Path>,
+    /// When it asked for the claim under which it made that attempt.
+    claimed: Now,
+    /// That claim has been lost, and [`Self::claim`] is a later one.
+    is_recovered: bool,
     ahead: Option<FirstRead>,
 }
 
@@ -72,6 +80,9 @@ impl Rename {
             claim: None,
             links: None,
             sent: Vec::new(),
+            sources: Vec::new(),
+            claimed: session.port().now(),
+            is_recovered: false,
             ahead: None,
         };
         rename.acquire().await.map(|()| rename)
@@ -180,7 +191,7 @@ impl Rename {
         mut each: impl FnMut(&Stat) -> Result<()>,
         needs_links: &mut bool,
     ) -> Result<Option<Renamed>> {
-        let (ahead, session, mut first) = (self.ahead.take(), &self.session, None);
+        let (ahead, session, mut first, mut sources) = (self.ahead.take(), &self.session, None, Vec::new());
         let check = async { if kind == Relocation::Rename { self.check_ends().await } else { Ok(()) } };
         let note = |stat: &Stat| {
             if self.links.is_none() && stat.ties.names().iter().any(|name| name.below(&self.from).is_none()) {
@@ -188,6 +199,7 @@ impl Rename {
                 return Err(unexpected());
             }
             first.get_or_insert_with(|| stat.clone());
+            sources.push(stat.path.clone());
             each(stat)
         };
         let ends = [self.from.as_bytes(), self.to.as_bytes()];
@@ -197,6 +209,7 @@ impl Rename {
             Ok(Some(pending)) => {
                 let key = pending.key();
                 self.sent.extend(first.map(|first| Sent { key, first }));
+                (self.sources, self.is_recovered) = (sources, false);
                 pending.await.map(|()| key)
             }
             Err(error) => Err(error),
@@ -221,8 +234,10 @@ impl Rename {
     /// [`Renamed::Interrupted`], for the caller to check and commit again.
     pub async fn recover(&mut self) -> Result<Renamed> {
         (self.claim, self.rules.reads_ahead) = (None, false);
+        let asked = self.session.port().now();
         self.acquire().await?;
         self.session.await_tree(&self.from).await?;
+        self.is_recovered = true;
         for number in 0..self.sent.len() {
             let Sent { key, first } = &self.sent[number];
             let target =
@@ -236,6 +251,7 @@ impl Rename {
             }
         }
         // If the first one shows after all, both move the same files to the same paths.
+        self.claimed = asked;
         Ok(Renamed::Interrupted)
     }
 
@@ -287,16 +303,40 @@ impl Rename {
         Renamed::Done(Some(key))
     }
 
-    /// Ends the claim of a rename that is done, and so announces it.
+    /// Ends the claim of a rename that is done, and so announces it. It fails if the claim was lost on the way, and another
+    /// session has changed the same files without seeing the rename.
     pub async fn finish(&mut self) -> Result<()> {
         self.end_attempts(true);
         let changed = Recalled { is_dir: self.rules.is_dir, is_moved: true };
         let recalling = self.session.recall(&self.from, Some(&self.to), changed);
-        self.end_claim().await?;
-        recalling.await
+        let is_suspect = self.is_recovered || !self.end_claim().await?;
+        let outcome = if is_suspect { self.check_for_rivals().await } else { Ok(()) };
+        recalling.await.and(outcome)
     }
 
-    async fn end_claim(&mut self) -> Result<()> {
+    /// Whoever claims the names after this finds the rename, and whoever had them before is found here.
+    async fn check_for_rivals(&mut self) -> Result<()> {
+        let may_have_expired = self.session.port().now() >= self.claimed + LEASE;
+        if self.claim.is_none() {
+            (self.rules.reads_ahead, self.rules.is_exclusive) = (false, false);
+            self.acquire().await?;
+        }
+        let key = self.sent.last().map(|sent| sent.key).unwrap_or_default();
+        let mut contested = rivals::taken_again(&self.session, &self.sources, key).await?;
+        if contested.is_none() && may_have_expired {
+            contested = rivals::replaced(&self.session, &self.to, key).await?;
+        }
+        self.end_claim().await?;
+        contested.map_or(Ok(()), |path| {
+            Err(Error::Unavailable(format!(
+                "the rename of {:?} was held up, and another session changed {path:?} meanwhile; {:?} may have a copy",
+                self.from, self.to
+            )))
+        })
+    }
+
+    /// Whether the claim has held.
+    async fn end_claim(&mut self) -> Result<bool> {
         let session = self.session.clone();
         let announce = |names: Vec<Path>| {
             try_join_all(names.iter().map(|name| session.announce(name)).collect::<Vec<_>>())
@@ -305,14 +345,14 @@ impl Rename {
         if self.rules.is_dir && (self.rules.is_patient || session.await_arrival(PATIENCE).await.is_ok()) {
             announce(self.tops()).await.map(drop).or_else(unless_lost)?;
         }
-        // The panels let the write through while the claim stood, so its later loss undoes nothing.
         if let Some(claim) = self.claim.take()
             && let Err(error) = claim.release_acknowledged().await
         {
             unless_lost(error)?;
             announce(vec![self.from.clone(), self.to.clone()]).await.map(drop).or_else(unless_lost)?;
+            return Ok(false);
         }
-        Ok(())
+        Ok(true)
     }
 }
 

@@ -3,6 +3,7 @@
 use futures::future::join;
 use plait_client::Error;
 use plait_model::{Path, SiteId};
+use plait_protocol::wire::peer::Message;
 use plait_sim::node;
 
 use crate::restarts::restart_site;
@@ -146,5 +147,60 @@ fn a_rename_that_is_sent_after_its_claim_has_passed_to_another_makes_no_second_c
         assert!(join(slow.mv("d/task", "d/late"), taking).await.0.is_err());
         sim.sleep(ms(5000)).await;
         assert_eq!(files_below(&other, "d").await, ["taken"]);
+    });
+}
+
+/// Renames while the renamer and its node's batches stand still for longer than a lease, and `meanwhile` has its turn.
+async fn held_up(sim: &Sim, from: &str, to: &str, meanwhile: impl Future<Output = ()>) -> Result<(), Error> {
+    let (home, slow) = (node(0, 0), open(&sim.with_timeout(ms(30_000)), node(0, 0)).await);
+    let uncopied = sim
+        .world()
+        .lose(move |_, _, it| matches!(it, Message::Copy { run, .. } if run.lane.author() == home));
+    let stopping = async {
+        sim.sleep(ms(100)).await;
+        slow.stop_for(ms(14_000));
+        sim.sleep(ms(11_000)).await;
+        meanwhile.await;
+        sim.world().heal([uncopied]);
+    };
+    join(slow.mv(from, to), stopping).await.0
+}
+
+#[test]
+fn a_rename_that_is_held_up_past_its_claim_succeeds_only_if_nobody_came_between() {
+    for (from, to) in [("d/task", "d/late"), ("d", "late")] {
+        for rival in ["none", "rename", "removal"] {
+            case(&[THREE], async move |sim| {
+                publish(sim, node(0, 0), "d/first", "data").await;
+                publish(sim, node(0, 0), "d/task", "data").await;
+                let other = open(sim, node(0, 1)).await;
+                let taking = async {
+                    if rival == "rename" {
+                        other.mv("d/task", "taken").await.unwrap();
+                    } else if rival == "removal" {
+                        let claim = other.session.reserve(&Path::file("d/task").unwrap()).await.unwrap();
+                        assert!(other.get("d/task").await.unwrap().is_some());
+                        other.write("d/task", Effect::Delete).await.unwrap();
+                        claim.release().await.unwrap();
+                    }
+                };
+                let outcome = held_up(sim, from, to, taking).await;
+                assert_eq!(outcome.is_ok(), rival == "none", "{from} against {rival}: {outcome:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_rename_that_is_held_up_past_its_claim_fails_if_its_target_was_created() {
+    case(&[THREE], async |sim| {
+        publish(sim, node(0, 0), "task", "data").await;
+        let other = open(sim, node(0, 1)).await;
+        let creating = async {
+            let claim = other.session.claim("late").await.unwrap();
+            other.put("late", "theirs").await.unwrap();
+            claim.release().await.unwrap();
+        };
+        assert!(matches!(held_up(sim, "task", "late", creating).await, Err(Error::Unavailable(_))));
     });
 }
