@@ -13,3 +13,9 @@ My first suspects were the claims that travel beside a look-up, and the shares t
 **Fix.** Only a key at which the directory is known to have existed excuses earlier renames. Without a file, every rename or removal that the site remembers counts.
 
 **Test.** That case. With the same delays none of 2,745 tries failed, and a trace showed that 37 times the old question would have said "stays".
+
+## A relative that needs no race
+
+A program sat in an implicit directory that had really emptied, and another session renamed the directory above. From 0.1 s later the program
+could create files at the old path. The mount's watch vouched for the directory, since the rename wrote nothing there. It no longer does so for one that has emptied.
+`an_emptied_directory_goes_with_the_one_above_it` failed 6 of 10 such creations before.

@@ -51,11 +51,17 @@ impl Volume {
         Ok(())
     }
 
-    /// Whether the inode at `path` may have a successor that looks the same.
+    /// Whether the inode at `path` may have ended, though the site shows the same there.
     pub(in crate::volume) fn may_have_double(&self, state: &mut State, path: &Path) -> bool {
         let inode = state.inodes.at(path).and_then(|ino| state.inodes.get(ino).ok());
-        let anchor = inode.filter(|inode| is_implicit(inode)).and_then(|inode| inode.dir.anchor.as_ref());
-        anchor.is_some_and(|anchor| !state.cache.holds(path, anchor.checked, self.now()))
+        let Some(dir) = inode.filter(|inode| is_implicit(inode)).map(|inode| &inode.dir) else {
+            return false;
+        };
+        dir.anchor.as_ref().is_some_and(|anchor| match dir.is_emptied {
+            // A rename above it writes nothing at its path, so no watch vouches for it.
+            true => !state.cache.trust.allows(anchor.checked, self.now()),
+            false => !state.cache.holds(path, anchor.checked, self.now()),
+        })
     }
 
     /// Takes the name from a directory's inode if `found`, which is there now, is another directory.
