@@ -31,6 +31,8 @@ An ordinary watch leaves out a path that was made and removed between two cuts. 
 At first it went by the records that decide a path, and so missed the removal of an implicit directory. `test_a_removal_that_arrives_after_later_writes_ends_an_implicit_directory` showed that.
 
 ## What the kernel makes hard
+This was the design of 0.10.0. [Dropping names](dropping-names.md) has what replaced it.
+
 - Dropping a name takes its directory's lock, which a waiting request may hold. Look-ups under a lease therefore wait for nothing, and give the old state until the
   dropping is done. A change of name can still block it. Then both sides wait until the name has run out, a second at most.
 - Three rules make that rare. A miss is kept only from its third time, since mounts that race for `mkdir` have each just missed the name. No file is kept in a directory

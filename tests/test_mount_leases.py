@@ -5,11 +5,14 @@ import os
 import signal
 import stat
 import subprocess
+import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import eventually, noise
+from harness import PATIENCE, eventually, noise
+from mounts import mounted, mounted_by_caller
 
 
 @contextlib.contextmanager
@@ -134,6 +137,162 @@ def test_a_silent_holder_costs_one_wait_and_gives_nothing_outdated(
         process.send_signal(signal.SIGCONT)
         assert size.exception() if fault == signal.SIGKILL else size.result() == 8
         assert 0.5 < waits[0] < 4 and sum(waits[1:]) < 2, waits
+
+
+def has_name(path):
+    """By a call that the kernel answers alone if it keeps the name."""
+    with contextlib.suppress(FileNotFoundError):
+        os.close(os.open(path, os.O_PATH))
+        return True
+    return False
+
+
+@pytest.mark.parametrize("make", [os.mkdir, os.mknod], ids=["directory", "file"])
+def test_mounts_that_race_for_names_that_both_keep_do_not_stall(mount, make):
+    # Each race has new mounts, lest one learn from a stall to keep nothing. Every other is a control.
+    control = [mount("arden", "--no-read-leases") for _ in range(2)]
+    pairs = [pair for _ in range(3) for pair in (control, [mount("arden"), mount("arden")])]
+    for number in range(len(pairs)):
+        (control[0] / str(number)).mkdir()
+        make(control[0] / f"{number}/job")
+    time.sleep(3)
+    start, times = threading.Barrier(2), []
+
+    def claim(dir, name):
+        for _ in range(20):
+            os.stat(dir / "job")
+            time.sleep(0.005)
+        start.wait(PATIENCE)
+        began, won = time.monotonic(), False
+        with contextlib.suppress(FileNotFoundError):
+            os.rename(dir / "job", dir / name)
+            won = True
+        return time.monotonic() - began, won
+
+    with ThreadPoolExecutor() as pool:
+        for number, pair in enumerate(pairs):
+            dirs = [top / str(number) for top in pair]
+            took, won = zip(*pool.map(claim, dirs, "ab"), strict=True)
+            assert sum(won) == 1 and not any(has_name(dir / "job") for dir in dirs)
+            times.append(max(took))
+    # A busy machine delays the controls as much.
+    assert min(times[1::2]) < 0.5 + max(times[::2]), times
+
+
+@contextlib.contextmanager
+def without_a_receipt(path):
+    """Keeps a name in use, and has a thread look it up that makes no further call."""
+    with open(path, "rb"), ThreadPoolExecutor(1) as idle:
+        for _ in range(2):
+            time.sleep(0.1)
+            assert idle.submit(has_name, path).result()
+        yield
+
+
+@pytest.mark.parametrize("mounting", [mounted, mounted_by_caller])
+def test_calls_in_a_directory_let_a_name_be_dropped_there(
+    cluster, container, arden, mount, tmp_path, mounting
+):
+    looks = [lambda dir: has_name(dir / "done"), lambda dir: "done" in os.listdir(dir)] * 2
+    arden.put_many({f"{number}/f": b"" for number in range(len(looks))})
+    (tmp_path / "m").mkdir()
+    other = mount("arden", "--after", arden.token())
+    with mounting(cluster, "arden", container, tmp_path / "m") as top:
+        for number, is_done in enumerate(looks):
+            eventually((top / f"{number}/f").exists)
+            with without_a_receipt(top / f"{number}/f"), ThreadPoolExecutor() as pool:
+                renamed = pool.submit(os.rename, other / f"{number}/f", other / f"{number}/done")
+                while not is_done(top / str(number)):
+                    assert not (renamed.done() and renamed.exception())
+                assert not has_name(top / f"{number}/f")
+
+
+@pytest.fixture
+def lockable(cluster, container, arden, tmp_path):
+    """A mount with `d/f`, its process, and a function that has the kernel lock `d` for over a second."""
+    arden.put_many({"d/f": b"", "d/g": b""})
+    with (
+        ThreadPoolExecutor() as pool,
+        holder(cluster, container, tmp_path / "m") as (top, process),
+        holder(cluster, container, tmp_path / "silent") as (other, silent),
+    ):
+
+        def use(seconds):
+            end = time.monotonic() + seconds
+            while time.monotonic() < end:
+                has_name(top / "d/missing"), has_name(other / "d/g")
+                time.sleep(0.01)
+
+        def lock():
+            # The call waits until the silent mount's lease has ended.
+            silent.send_signal(signal.SIGSTOP)
+            pool.submit(os.unlink, top / "d/g")
+            time.sleep(0.05)
+
+        eventually((top / "d/f").exists)
+        use(1.6)
+        yield top, process, lock
+
+
+# It looks one name up, and then makes no call.
+STARVED = """
+import os, sys
+os.chdir(sys.argv[1])
+print(flush=True)
+sys.stdin.readline()
+try:
+    os.open("f", os.O_PATH)
+finally:
+    print(flush=True)
+    sys.stdin.read()
+"""
+
+
+def test_a_late_caller_brings_back_no_name_that_has_gone(arden, lockable):
+    top, process, lock = lockable
+    core = {max(os.sched_getaffinity(0))}
+
+    def start(script, *arguments):
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+        child = stack.enter_context(subprocess.Popen([sys.executable, "-Sc", script, *arguments], **pipes))
+        stack.callback(child.kill)
+        child.stdout.readline()
+        os.sched_setaffinity(child.pid, core)
+        return child
+
+    with open(top / "d/f", "rb"), contextlib.ExitStack() as stack:
+        caller, hog = start(STARVED, top / "d"), start("print(flush=True); input()\nwhile True: pass")
+        for _ in range(60):
+            has_name(top / "d/missing"), has_name(top.with_name("silent") / "d/g")
+            time.sleep(0.01)
+        process.send_signal(signal.SIGSTOP)
+        for child in (caller, hog):
+            child.stdin.write(b"\n")
+            time.sleep(0.03)
+        os.sched_setscheduler(caller.pid, os.SCHED_IDLE, os.sched_param(0))
+        process.send_signal(signal.SIGCONT)
+        lock()
+        arden.delete("d/f")
+        arden.put("markers/done", b"")
+        threading.Timer(0.75, hog.kill).start()
+        eventually(lambda: has_name(top / "markers/done"))
+        caller.stdout.readline()
+        assert not has_name(top / "d/f")
+
+
+def test_a_mount_that_is_killed_while_it_drops_a_name_ends(arden, lockable):
+    top, process, lock = lockable
+    with contextlib.suppress(OSError), without_a_receipt(top / "d/f"):
+        lock()
+        arden.delete("d/f")
+        time.sleep(0.4)
+        process.kill()
+        try:
+            process.wait(10)
+        except subprocess.TimeoutExpired:
+            subprocess.run(["umount", "--force", "--no-canonicalize", top])
+            raise
+    assert process.returncode == -signal.SIGKILL
 
 
 def test_the_kernel_answers_for_a_snapshot_by_itself(cluster, container, arden, tmp_path):

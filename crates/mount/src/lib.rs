@@ -39,6 +39,7 @@ mod watched;
 mod writes;
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -158,6 +159,7 @@ impl Mount {
         let mut fuse = fuse.map_err(cannot_mount)?;
         lease.notifier.get_or_init(|| fuse.notifier());
         volume.kernel.get_or_init(|| fuse.notifier());
+        _ = volume.device.set(fuse.as_fd().try_clone_to_owned().map_err(cannot_mount)?);
         let (unmounter, (end, ended)) = (fuse.unmount_callable(), oneshot::channel());
         std::thread::spawn(move || end.send(fuse.run()));
         // In a user namespace the kernel refuses writes in the root until it has asked who owns it.

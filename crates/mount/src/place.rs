@@ -16,6 +16,9 @@ use tokio::sync::oneshot;
 use crate::inodes::ROOT;
 use crate::own_calls::OwnCalls;
 
+/// Makes the kernel unhash the name that it has asked about. No other answer is this.
+pub const UNHASHED: fuser::Errno = fuser::Errno::ECANCELED;
+
 pub enum Place {
     /// With what keeps others from mounting there, until the mount itself does.
     Directory(PathBuf, UnixDatagram),
@@ -63,18 +66,26 @@ impl Root {
     }
 
     /// Makes `call` on the file at `path`, unless that now leads out of the mount.
-    fn on<F: FnOnce(&Path)>(&self, path: &plait_client::Path, call: F) -> impl FnOnce() + use<F> {
+    fn on<T, F: FnOnce(&Path) -> T>(
+        &self,
+        path: &plait_client::Path,
+        call: F,
+    ) -> impl FnOnce() -> Option<T> + use<T, F> {
         let (dir, device, path) = (self.dir.clone(), self.device, path.clone());
-        move || {
-            if is_at(device, &dir) {
-                call(&dir.join(OsStr::from_bytes(path.as_bytes())));
-            }
-        }
+        move || is_at(device, &dir).then(|| call(&dir.join(OsStr::from_bytes(path.as_bytes()))))
     }
 
     /// Has the kernel ask this mount for a file's attributes.
     pub async fn stat(&self, path: &plait_client::Path) {
         self.calls.run(self.on(path, |path| drop(path.symlink_metadata()))).await;
+    }
+
+    /// Has the kernel look a name up with its directory locked. True if the mount has answered with [`UNHASHED`].
+    pub async fn look_up_afresh(&self, path: &plait_client::Path) -> bool {
+        // No directory can be linked, so this makes nothing wherever it leads.
+        let link =
+            |path: &Path| rustix::fs::link("/", path).is_err_and(|it| it.raw_os_error() == UNHASHED.code());
+        self.calls.run_internal(None, self.on(path, link)).await.flatten() == Some(true)
     }
 
     /// Has the kernel take its lock on a file, and send a request while it holds that.

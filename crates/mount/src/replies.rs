@@ -12,7 +12,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::errors::Result;
 use crate::times::system_time;
-use crate::volume::{Keep, NAME, Node, Obstacle, OpenDir, Space, User, Volume};
+use crate::volume::{Asker, Keep, NAME, Node, Obstacle, OpenDir, Space, User, Volume};
 
 /// Programs size their buffers by this.
 const BUFFER: u32 = 256 << 10;
@@ -106,13 +106,13 @@ answers! {
             reply.entry(&keep.name, &attrs.of(&nothing), Generation(0))
         }
     };
-    reply: ReplyDirectoryPlus, (parent, dir, offset) => (u64, OwnedMutexGuard<OpenDir>, u64), attrs => {
+    reply: ReplyDirectoryPlus, (asker, parent, dir, offset) => (Asker, u64, OwnedMutexGuard<OpenDir>, u64), attrs => {
         for (next, ino, kind, name) in dir.entries(offset) {
             // One with attributes counts as a look-up, so it must be sure to fit.
             if reply.remaining_capacity() < ENTRY_PLUS + name.len().next_multiple_of(8) {
                 break;
             }
-            match Some(name).filter(|&name| name != "." && name != "..").and_then(|it| attrs.volume.lookup_leased(parent, it)) {
+            match Some(name).filter(|&name| name != "." && name != "..").and_then(|it| attrs.volume.lookup_leased(asker, parent, it)) {
                 Some((Some(node), keep)) => {
                     reply.add_with_ttls(next, name, &keep.attributes, &keep.name, &attrs.of(&node), Generation(0))
                 }

@@ -60,15 +60,24 @@ pub struct Watched {
 
 impl Watched {
     pub fn add_entries(&mut self, dir: &[u8]) {
-        if add(&mut self.entries, dir) {
+        if add(&mut self.entries, dir, MOST_DIRECTORIES) {
             let below = Gap::below(dir);
             self.close_gaps(|gap| gap.overlaps(&below));
         }
     }
 
     pub fn add_place(&mut self, dir: &[u8]) {
-        if add(&mut self.places, dir) {
+        if add(&mut self.places, dir, MOST_DIRECTORIES) {
             self.close_gaps(|gap| gap.contains(dir));
+        }
+    }
+
+    /// Watches one name and those above it, however much else is watched.
+    pub fn add_name(&mut self, path: &[u8]) {
+        for name in std::iter::once(path).chain(ancestors(path)).filter(|name| !name.is_empty()) {
+            if add(&mut self.places, name, usize::MAX) {
+                self.close_gaps(|gap| gap.contains(name));
+            }
         }
     }
 
@@ -110,10 +119,6 @@ impl Watched {
             && learned < now.at
             && now.horizon.unchecked <= self.checked
             && !self.remaining().is_zero()
-    }
-
-    pub fn has_entries(&self, dir: &[u8]) -> bool {
-        self.since(dir, None, Instant::now()).is_some()
     }
 
     pub fn is_calm(&self, dir: &[u8]) -> bool {
@@ -182,9 +187,9 @@ impl Watched {
 }
 
 /// True if it is new.
-fn add(all: &mut FxHashMap<Box<[u8]>, Interest>, dir: &[u8]) -> bool {
+fn add(all: &mut FxHashMap<Box<[u8]>, Interest>, dir: &[u8], most: usize) -> bool {
     let now = Instant::now();
-    let is_new = all.get(dir).inspect(|it| it.used.set(now)).is_none() && all.len() < MOST_DIRECTORIES;
+    let is_new = all.get(dir).inspect(|it| it.used.set(now)).is_none() && all.len() < most;
     if is_new {
         let (used, disturbed, shunned) = (now.into(), None, None);
         all.insert(

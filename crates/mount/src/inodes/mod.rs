@@ -96,6 +96,16 @@ impl Inode {
         u32::from(self.is_named()) + self.twins.len() as u32
     }
 
+    /// How many references the kernel has.
+    pub fn lookups(&self) -> u64 {
+        self.lookups
+    }
+
+    /// Whether this mount has written it, and the kernel has since looked it up once at most.
+    pub fn is_just_made(&self) -> bool {
+        self.writes.written() > 0 && self.lookups <= 2
+    }
+
     /// Where a change to it must go, and where the file there began. A directory is one with any other that has its path.
     pub fn targets(&self) -> Vec<(Path, Option<OrderKey>)> {
         self.names()

@@ -76,8 +76,6 @@ impl Kernel {
             | InitFlags::FUSE_DO_READDIRPLUS
             | InitFlags::FUSE_READDIRPLUS_AUTO;
         wanted.set(InitFlags::FUSE_CACHE_SYMLINKS, self.volume.session.is_snapshot());
-        self.volume.state.lock().kept.is_possible =
-            config.capabilities().contains(InitFlags::FUSE_HAS_EXPIRE_ONLY);
         _ = config.set_max_background(IN_BACKGROUND);
         if !self.volume.session.is_snapshot() {
             // See `volume::files::page_reads`.
@@ -85,6 +83,7 @@ impl Kernel {
         }
         // Kernels with this (5.11) also drop attributes that are on their way when a lease is revoked.
         self.can_revoke = config.capabilities().contains(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
+        self.volume.state.lock().kept.is_possible = self.can_revoke;
         (config.add_capabilities(needed | (wanted & config.capabilities())))
             .map_err(|lacking| io::Error::other(format!("this kernel's FUSE lacks {lacking:?}")))
     }

@@ -4,10 +4,12 @@ use std::ffi::OsStr;
 
 use fuser::*;
 use rustix::fs::OFlags;
+use tokio::sync::OwnedMutexGuard;
 
 use super::{Kernel, open_flags};
+use crate::place::UNHASHED;
 use crate::replies::Answer;
-use crate::volume::{Keep, Node};
+use crate::volume::{Keep, Node, OpenDir};
 
 impl Kernel {
     /// Answers one of the mount's own calls with attributes that the kernel then drops.
@@ -20,15 +22,20 @@ impl Kernel {
 
     pub(super) fn look_up(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         if self.volume.is_internal(request.pid()) {
-            return self.answer_internal(self.volume.known_child(parent.0, name), true, reply);
+            return match self.volume.is_unhashing(parent.0, name) {
+                true => reply.error(UNHASHED),
+                false => self.answer_internal(self.volume.known_child(parent.0, name), true, reply),
+            };
         }
+        self.volume.note_request(request.pid());
         let (volume, lease, attrs) = (self.volume.clone(), self.lease.clone(), self.attrs.clone());
         let (name, since, can_revoke) = (name.to_owned(), lease.answers(), self.can_revoke);
         let (retry, syscalls, thread) =
             (self.retries.of(request.pid()), self.syscalls.clone(), request.pid());
         let find = async move {
             volume.await_append(thread).await;
-            let leased = if retry.is_none() { volume.lookup_leased(parent.0, &name) } else { None };
+            let leased =
+                if retry.is_none() { volume.lookup_leased(thread.into(), parent.0, &name) } else { None };
             let (node, keep, is_at_rest) = match leased {
                 Some((node, keep)) => {
                     let is_at_rest = node.as_ref().is_some_and(|node| volume.is_closed_file(node));
@@ -44,10 +51,11 @@ impl Kernel {
                         Ok((node, false))
                     };
                     let found = volume.showing(Box::pin(find)).await;
-                    volume.drop_older().await;
+                    let is_newer = !volume.drop_older_holding(|dir| dir == parent.0).await;
+                    let found = if is_newer { volume.give_way(found) } else { found };
                     let (node, is_at_rest) =
                         if matches!(found, Err(Errno::ENOENT)) { None } else { Some(found?) }.unzip();
-                    let keep = volume.keep_found(parent.0, &name, node.as_ref());
+                    let keep = volume.keep_found(thread, parent.0, &name, node.as_ref());
                     (node, keep, is_at_rest == Some(true))
                 }
             };
@@ -73,33 +81,40 @@ impl Kernel {
             // It comes from `lseek`, which holds the file's lock.
             self.volume.end_append(ino.0);
         }
-        let (volume, lease, attrs) = (self.volume.clone(), self.lease.clone(), self.attrs.clone());
+        let (volume, thread) = (self.volume.clone(), request.pid());
+        volume.note_request(thread);
+        self.answer_with(request, reply, async move {
+            volume.await_append(thread).await;
+            let describe = async {
+                let node = volume.attributes(ino.0).await?;
+                volume.count_holes(&node).await;
+                Ok(node)
+            };
+            let found = volume.showing(describe).await;
+            volume.drop_older().await;
+            found.map(|node| {
+                let keep = volume.keep_attributes(thread, &node).unwrap_or_default();
+                (node, keep)
+            })
+        });
+    }
 
-        let (retries, thread) = (self.retries.clone(), request.pid());
-        self.calls.run(
-            request,
-            async move {
-                volume.await_append(thread).await;
-                let describe = async {
-                    let node = volume.attributes(ino.0).await?;
-                    volume.count_holes(&node).await;
-                    Ok(node)
-                };
-                let found = volume.showing(describe).await;
-                volume.drop_older().await;
-                found.map(|node| {
-                    let keep = volume.keep_attributes(&node).unwrap_or_default();
-                    (node, keep)
-                })
-            },
-            move |found| {
-                if matches!(found, Err(Errno::ESTALE)) {
-                    retries.expect(thread);
-                }
-                lease.pass_on(None);
-                reply.answer(found, &attrs);
-            },
-        );
+    /// `answer` gets the directory with its entry at `offset`.
+    pub(super) fn list<T: Send + 'static>(
+        &self,
+        request: &Request,
+        (ino, fh, offset): (INodeNo, FileHandle, u64),
+        reply: impl Answer<T> + Send + 'static,
+        answer: impl FnOnce(OwnedMutexGuard<OpenDir>) -> T + Send + 'static,
+    ) {
+        let (volume, thread, dir) = (self.volume.clone(), request.pid(), self.dirs.get(fh));
+        volume.note_request(thread);
+        self.answer_with(request, reply, async move {
+            volume.await_append(thread).await;
+            let mut dir = dir?.lock_owned().await;
+            volume.show_entries(ino.0, &mut dir, offset).await?;
+            Ok(answer(dir))
+        });
     }
 
     pub(super) fn open_file(&self, request: &Request, ino: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
@@ -108,7 +123,9 @@ impl Kernel {
                 FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
             return reply.opened(handle, flags);
         }
-        if !self.volume.note_used(ino.0) || open_flags(flags).intersects(OFlags::RWMODE | OFlags::TRUNC) {
+        if !self.volume.keeps_attributes(ino.0)
+            || open_flags(flags).intersects(OFlags::RWMODE | OFlags::TRUNC)
+        {
             self.lease.revoke(ino);
         }
         let (files, retry) = (self.files.clone(), self.retries.end(request.pid()));

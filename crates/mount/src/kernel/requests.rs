@@ -10,7 +10,7 @@ use plait_client::{Kind, LockKind, Span};
 use super::{Kernel, open_flags};
 use crate::errors::ensure;
 use crate::owners;
-use crate::volume::{Changes, User, awaited_by};
+use crate::volume::{Asker, Changes, User, awaited_by};
 
 fn lock_owner(owner: LockOwner, pid: u32, fh: FileHandle) -> owners::Owner {
     owners::Owner { id: owner.0, pid, handle: fh.0 }
@@ -78,7 +78,7 @@ impl Filesystem for Kernel {
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        self.volume.state.lock().inodes.forget(ino.0, lookups);
+        self.volume.forget(ino.0, lookups);
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, fh: Option<FileHandle>, reply: ReplyAttr) {
@@ -98,11 +98,11 @@ impl Filesystem for Kernel {
         let mut changes = Changes { size: set.size, mode, mtime: set.mtime, ..Changes::default() };
         let truncated = fh.filter(|_| set.size.is_some()).map(|fh| self.files.get(fh));
         self.volume.end_append(ino.0);
-        self.volume.note_used(ino.0);
         if set.size.is_some() {
             self.volume.begin_resizing(ino.0);
         }
-        serve!(self, request, reply, |volume| {
+        let volume = self.volume.clone();
+        self.change(request, reply, [ino], async move {
             volume.chown(ino.0, uid, gid, &mut changes).await?;
             volume.write_back_mappings(changes.size.map(|_| ino.0)).await;
             if let Some(file) = truncated.transpose()? {
@@ -110,6 +110,7 @@ impl Filesystem for Kernel {
             }
             let node = volume.setattr(ino.0, changes).await?;
             volume.outwait_access(&node.stat).await;
+            volume.drop_older_holding(|dir| dir == ino.0).await;
             Ok(node)
         });
     }
@@ -141,7 +142,7 @@ impl Filesystem for Kernel {
             FileType::Socket => Kind::Socket,
             _ => return reply.error(Errno::EPERM),
         };
-        change!(self, request, reply, |volume, name| {
+        change!(self, request, reply, [parent], |volume, name| {
             let node = volume.make(parent.0, &name, kind, mode.bits(), Vec::new()).await?;
             volume.note_replaced(parent.0, &name);
             volume.give_to(User { uid, gid }, node, false).await
@@ -159,7 +160,7 @@ impl Filesystem for Kernel {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        change!(self, request, reply, |volume, name| {
+        change!(self, request, reply, [parent], |volume, name| {
             let node = volume.make(parent.0, &name, Kind::Directory, mode.bits(), Vec::new()).await?;
             volume.note_replaced(parent.0, &name);
             volume.give_to(User { uid, gid }, node, false).await
@@ -177,7 +178,7 @@ impl Filesystem for Kernel {
         reply: ReplyEntry,
     ) {
         let target = target.as_os_str().as_bytes();
-        change!(self, request, reply, |volume, name, target| {
+        change!(self, request, reply, [parent], |volume, name, target| {
             let node =
                 volume.make(parent.0, &name, Kind::Symlink, Kind::Symlink.default_mode(), target).await?;
             volume.note_replaced(parent.0, &name);
@@ -187,13 +188,13 @@ impl Filesystem for Kernel {
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         self.end_append_at(parent, name);
-        change!(self, request, reply, |volume, name| {
+        change!(self, request, reply, [parent], |volume, name| {
             volume.unlink(parent.0, &name).await.map(|()| volume.note_replaced(parent.0, &name))
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        change!(self, request, reply, |volume, name| {
+        change!(self, request, reply, [parent, self.child_of(parent, name)], |volume, name| {
             volume.rmdir(parent.0, &name).await.map(|()| volume.note_replaced(parent.0, &name))
         });
     }
@@ -211,7 +212,8 @@ impl Filesystem for Kernel {
     ) {
         self.end_append_at(parent, name);
         self.end_append_at(new_parent, new_name);
-        change!(self, request, reply, |volume, name, new_name| {
+        let locked = [parent, new_parent, self.child_of(parent, name), self.child_of(new_parent, new_name)];
+        change!(self, request, reply, locked, |volume, name, new_name| {
             let (from, to) = ((parent.0, &*name), (new_parent.0, &*new_name));
             volume.moving(from, to, volume.clone().rename(from, to, flags)).await
         });
@@ -219,7 +221,7 @@ impl Filesystem for Kernel {
 
     fn link(&self, request: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         self.volume.end_append(ino.0);
-        change!(self, request, reply, |volume, name| volume.link(ino.0, parent.0, &name).await);
+        change!(self, request, reply, [parent], |volume, name| volume.link(ino.0, parent.0, &name).await);
     }
 
     fn create(
@@ -236,7 +238,7 @@ impl Filesystem for Kernel {
         reply: ReplyCreate,
     ) {
         let (files, is_last_try) = (self.files.clone(), self.retries.end(request.pid()).is_some());
-        change!(self, request, reply, |volume, name| {
+        change!(self, request, reply, [parent], |volume, name| {
             let (node, file) =
                 volume.clone().create(parent.0, &name, mode.bits(), open_flags(flags), is_last_try).await?;
             volume.note_replaced(parent.0, &name);
@@ -295,7 +297,7 @@ impl Filesystem for Kernel {
     ) {
         let (file, keeps_size) = (self.files.get(fh), mode == FallocateFlags::FALLOC_FL_KEEP_SIZE);
         self.volume.end_append(ino.0);
-        change!(self, request, reply, |volume| {
+        change!(self, request, reply, [], |volume| {
             ensure(mode.is_empty() || keeps_size, Errno::EOPNOTSUPP)?;
             file?.allocate(offset.saturating_add(length), keeps_size).await
         });
@@ -360,12 +362,7 @@ impl Filesystem for Kernel {
     }
 
     fn readdir(&self, request: &Request, ino: INodeNo, fh: FileHandle, offset: u64, reply: ReplyDirectory) {
-        let dir = self.dirs.get(fh);
-        show!(self, request, reply, |volume| {
-            let mut dir = dir?.lock_owned().await;
-            volume.readdir(ino.0, &mut dir, offset).await?;
-            Ok((dir, offset))
-        });
+        self.list(request, (ino, fh, offset), reply, move |dir| (dir, offset));
     }
 
     fn readdirplus(
@@ -376,12 +373,8 @@ impl Filesystem for Kernel {
         offset: u64,
         reply: ReplyDirectoryPlus,
     ) {
-        let dir = self.dirs.get(fh);
-        show!(self, request, reply, |volume| {
-            let mut dir = dir?.lock_owned().await;
-            volume.readdir(ino.0, &mut dir, offset).await?;
-            Ok((ino.0, dir, offset))
-        });
+        let asker = Asker { thread: request.pid(), is_listing: true };
+        self.list(request, (ino, fh, offset), reply, move |dir| (asker, ino.0, dir, offset));
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, fh: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
@@ -389,8 +382,9 @@ impl Filesystem for Kernel {
         reply.ok();
     }
 
-    fn fsyncdir(&self, request: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        serve!(self, request, reply, |volume| {
+    fn fsyncdir(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        let volume = self.volume.clone();
+        self.change(request, reply, [ino], async move {
             volume.drain().await;
             Ok(())
         });
@@ -433,7 +427,7 @@ impl Filesystem for Kernel {
         reply: ReplyEmpty,
     ) {
         self.volume.end_append(ino.0);
-        change!(self, request, reply, |volume, name, value| volume
+        change!(self, request, reply, [ino], |volume, name, value| volume
             .set_xattr(ino.0, &name, Some(&value), flags)
             .await);
     }
@@ -443,7 +437,7 @@ impl Filesystem for Kernel {
         if self.volume.is_internal(request.pid()) {
             return reply.error(Errno::ENODATA);
         }
-        change!(self, request, reply, |volume, name| volume
+        change!(self, request, reply, [ino], |volume, name| volume
             .set_xattr(ino.0, &name, None, XattrFlags::XATTR_REPLACE)
             .await);
     }

@@ -1,8 +1,9 @@
 //! What comes before the work of every request, and between that and its answer.
 
+use std::ffi::OsStr;
 use std::sync::Arc;
 
-use fuser::{Errno, Request};
+use fuser::{Errno, INodeNo, Request};
 use futures::future::BoxFuture;
 
 use super::Kernel;
@@ -24,6 +25,7 @@ macro_rules! serve_now {
 macro_rules! serve {
     ($kernel:ident, $request:ident, $reply:ident, |$volume:ident $(, $name:ident)*| $work:expr) => {{
         let thread = $request.pid();
+        $kernel.volume.note_request(thread);
         serve_now!($kernel, $request, $reply, |$volume $(, $name)*| {
             $volume.await_append(thread).await;
             $work
@@ -31,14 +33,18 @@ macro_rules! serve {
     }};
 }
 
-/// Like `serve`, for a change. Any may be a marker, so it also follows what was written through mappings.
+/// Like `serve`, for a change during which the kernel holds the locks of the listed inodes. Any may be a marker, so it
+/// also follows what was written through mappings.
 macro_rules! change {
-    ($kernel:ident, $request:ident, $reply:ident, |$volume:ident $(, $name:ident)*| $work:expr) => {
-        serve!($kernel, $request, $reply, |$volume $(, $name)*| {
+    ($kernel:ident, $request:ident, $reply:ident, $locked:expr, |$volume:ident $(, $name:ident)*| $work:expr) => {{
+        let $volume = $kernel.volume.clone();
+        let locked = $locked;
+        $(let $name = $name.to_owned();)*
+        $kernel.change($request, $reply, locked, async move {
             $volume.write_back_mappings(None).await;
             $work
         })
-    };
+    }};
 }
 
 /// Like `serve`, for an answer that shows a program the state of the container.
@@ -55,13 +61,49 @@ impl Kernel {
         reply: impl Answer<T> + Send + 'static,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) {
-        let (volume, lease, attrs) = (self.volume.clone(), self.lease.clone(), self.attrs.clone());
-        let (retries, thread) = (self.retries.clone(), request.pid());
-        let work = async move {
+        let volume = self.volume.clone();
+        self.answer_with(request, reply, async move {
             let result = work.await;
             volume.drop_older().await;
             result
-        };
+        });
+    }
+
+    /// A change that works shows no more than its look-ups did. One that fails may, and is tried again if it must give way.
+    pub(super) fn change<T: Send + 'static, const N: usize>(
+        &self,
+        request: &Request,
+        reply: impl Answer<T> + Send + 'static,
+        locked: [INodeNo; N],
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) {
+        let (volume, thread) = (self.volume.clone(), request.pid());
+        volume.note_request(thread);
+        self.answer_with(request, reply, async move {
+            volume.await_append(thread).await;
+            match work.await {
+                Err(_) if !volume.drop_older_holding(|dir| locked.contains(&INodeNo(dir))).await => {
+                    Err(Errno::ESTALE)
+                }
+                result => result,
+            }
+        });
+    }
+
+    /// The inode that has this name, or else its directory.
+    pub(super) fn child_of(&self, parent: INodeNo, name: &OsStr) -> INodeNo {
+        self.volume.known_child(parent.0, name).map_or(parent, INodeNo)
+    }
+
+    /// `work` itself drops what is older than its result.
+    pub(super) fn answer_with<T: Send + 'static>(
+        &self,
+        request: &Request,
+        reply: impl Answer<T> + Send + 'static,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) {
+        let (lease, attrs) = (self.lease.clone(), self.attrs.clone());
+        let (retries, thread) = (self.retries.clone(), request.pid());
         self.calls.run(request, work, move |result| {
             if matches!(result, Err(Errno::ESTALE)) {
                 retries.expect(thread);

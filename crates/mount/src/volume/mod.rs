@@ -19,6 +19,7 @@ mod tests;
 mod writes;
 mod xattrs;
 
+use std::os::fd::OwnedFd;
 use std::sync::OnceLock;
 use std::time::Instant;
 
@@ -31,7 +32,7 @@ use tokio::sync::Notify;
 pub use self::attrs::Changes;
 pub use self::files::OpenFile;
 use self::files::{FileState, Files};
-pub use self::leased::Keep;
+pub use self::leased::{Asker, Keep};
 use self::leased::{Kept, Leases};
 use self::locks::Locks;
 pub use self::locks::{Obstacle, Target};
@@ -67,6 +68,8 @@ pub struct Volume {
     /// Told whenever the site is asked something.
     pub used: Notify,
     pub kernel: OnceLock<Notifier>,
+    /// The FUSE device.
+    pub device: OnceLock<OwnedFd>,
     /// Never set behind a descriptor.
     pub root: OnceLock<Root>,
     /// Whether modes are checked here: root needs no check, and a shared mount leaves it to the kernel.
@@ -112,6 +115,7 @@ impl Volume {
             state: Mutex::new(state),
             used: Notify::new(),
             kernel: OnceLock::new(),
+            device: OnceLock::new(),
             root: OnceLock::new(),
             checks_modes: private && !rustix::process::geteuid().is_root(),
             ownership: Ownership::new(!private),

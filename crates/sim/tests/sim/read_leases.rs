@@ -51,6 +51,7 @@ fn no_cache_is_behind_a_recall_or_a_marker() {
 fn a_silent_holder_delays_one_recall_until_its_lease_has_ended_even_if_the_voters_forget_it() {
     for restarts in [false, true] {
         case(&[THREE, THREE], async move |sim| {
+            open(sim, node(0, 0)).await.put("first", "").await.unwrap();
             sim.sleep(TERM).await;
             let (writer, (_holder, leases)) = (open(sim, node(0, 0)).await, try_to_hold(sim).await);
             assert!(leases.remaining(scope()) > TERM / 2);
@@ -66,8 +67,18 @@ fn a_silent_holder_delays_one_recall_until_its_lease_has_ended_even_if_the_voter
 }
 
 #[test]
+fn no_recall_waits_after_the_first_start() {
+    case(&[THREE, THREE], async |sim| {
+        let writer = open(sim, node(0, 0)).await;
+        assert!(sim.now() < TERM - ms(400), "{:?}", sim.now());
+        assert!(time_recall(sim, &writer).await < ms(200));
+    });
+}
+
+#[test]
 fn a_recall_from_hundreds_of_holders_is_prompt() {
     unsettled_case(&[Shape::of(5)], async |sim| {
+        open(sim, node(0, 0)).await.put("first", "").await.unwrap();
         sim.sleep(2 * TERM).await;
         let (writer, holders) =
             (open(sim, node(0, 0)).await, join_all((0..300).map(|_| try_to_hold(sim))).await);

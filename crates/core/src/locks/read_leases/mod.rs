@@ -56,6 +56,11 @@ fn panel_of(panels: &Panels, lease: LeaseId) -> &[NodeId] {
     panels.of((LockKind::Name, lease))
 }
 
+/// No lease is granted until then. So a site's first start need not wait for those of an earlier process.
+fn shows_data(cx: &Context) -> bool {
+    cx.cuts().published.as_ref().is_some_and(|(_, cut)| !cut.is_within(|_| 0))
+}
+
 fn next_poll(cx: &mut Context) -> PollId {
     PollId { home: cx.me(), process: cx.incarnation(), id: cx.next_id() }
 }
@@ -142,8 +147,10 @@ impl ReadLeases {
                 let key = (lease, session);
                 let vote = match (question, floor) {
                     (LeaseQuestion::GiveBack, _) => return self.grants.give_back(key),
-                    (LeaseQuestion::Take, Some(&(floor, _))) => self.grants.take(now, key, from, floor),
-                    (LeaseQuestion::Take, None) => LeaseVote::Refused,
+                    (LeaseQuestion::Take, Some(&(floor, _))) if shows_data(cx) => {
+                        self.grants.take(now, key, from, floor)
+                    }
+                    (LeaseQuestion::Take, _) => LeaseVote::Refused,
                     (LeaseQuestion::Recall(_), _) if self.knows_all_from.is_none_or(|from| now < from) => {
                         return;
                     }
@@ -189,7 +196,9 @@ impl ReadLeases {
 
     /// `has_recovered` once the nodes that the voter hears have left the earlier panels.
     pub fn tick(&mut self, cx: &mut Context, panels: &Panels, floor: Floor, has_recovered: bool) {
-        if has_recovered {
+        if cx.is_caught_up() && !shows_data(cx) {
+            self.knows_all_from = Some(cx.now());
+        } else if has_recovered {
             self.knows_all_from.get_or_insert(cx.now() + TERM);
         }
         if self.sweeping.due(cx.now(), ms(250)) {

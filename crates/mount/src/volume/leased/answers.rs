@@ -1,20 +1,20 @@
 //! Look-ups from memory, and how long the kernel may keep an answer.
 
 use std::ffi::OsStr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::AccessFlags;
 use futures::FutureExt;
 use plait_client::{Horizon, Path, Stat};
 
-use super::Subject;
-use super::kept::{LONGEST, MARGIN, Name};
+use super::kept::{LONGEST, MARGIN, NAME_TIME};
+use super::{Asker, Subject};
 use crate::aliases;
 use crate::cache::{Asked, parent_in, parent_of};
 use crate::inodes::ROOT;
 use crate::volume::{NAME, Node, State, Volume};
 
-/// How long the kernel may keep a name or a miss, and the attributes.
+/// How long the kernel may keep a name, and the attributes.
 #[derive(Clone, Copy, Default)]
 pub struct Keep {
     pub name: Duration,
@@ -55,30 +55,49 @@ impl Volume {
         (agrees && is_settled && found.is_none_or(is_plain)).then(|| (found.cloned(), lease))
     }
 
-    /// Notes that the kernel is about to get this answer, which is leased for so long.
-    fn keep(state: &mut State, parent: u64, path: &Path, node: Option<&Node>, lease: Duration) -> Keep {
-        let time = lease.saturating_sub(MARGIN).min(state.cache.watched.remaining()).min(LONGEST);
-        let is_dir = node.is_some_and(|node| node.stat.is_dir());
-        let is_worth_it = (is_dir || state.cache.watched.is_calm(parent_in(path.as_bytes())))
-            && (node.is_some() || state.kept.is_missed_often(path));
-        if time.is_zero() || !is_worth_it || !state.kept.admits(path) {
+    /// Comes first in each request that its thread waits for.
+    pub fn note_request(&self, thread: u32) {
+        self.leases.iter().for_each(|leases| leases.receipts.note_request(thread));
+    }
+
+    /// Notes that `thread` is about to get this answer, and says how much of `wanted` its lease allows.
+    fn keep(
+        &self,
+        state: &mut State,
+        (asker, parent): (Asker, u64),
+        node: &Node,
+        lease: Duration,
+        wanted: Keep,
+    ) -> Keep {
+        let time = lease.saturating_sub(MARGIN).min(state.cache.watched.remaining());
+        let keep = Keep { name: wanted.name.min(time), attributes: wanted.attributes.min(time) };
+        let is_worth_it = !keep.name.max(keep.attributes).is_zero()
+            && (node.stat.is_dir() || state.cache.watched.is_calm(parent_in(node.stat.path.as_bytes())));
+        let Some(leases) = self.leases.as_ref().filter(|_| is_worth_it && state.kept.admits(&node.stat))
+        else {
             return Keep::default();
-        }
-        let inode = node.and_then(|node| state.inodes.get(node.ino).ok());
-        // A directory's mtime takes another question.
-        let has_attributes = !is_dir && inode.as_ref().is_some_and(|inode| inode.open.writers() == 0);
-        let was_kept =
-            state.kept.get(path).and_then(|it| Some(it.found.as_ref()?.0)) == node.map(|it| it.ino);
-        let is_made = was_kept || inode.is_some_and(|inode| inode.writes.written() > 0);
-        let (now, found) = (Instant::now(), node.map(|node| (node.ino, node.stat.clone())));
-        let made_by = (has_attributes && !is_made).then_some(now + MARGIN);
-        state.kept.add(path, Name { parent, found, until: now + time + MARGIN, made_by });
-        Keep { name: time, attributes: if has_attributes { time } else { Duration::ZERO } }
+        };
+        let receipt = leases.receipts.expect(asker, self.root.get().is_some());
+        state.kept.entry(parent, node.ino, &node.stat).add_answer(&receipt, keep);
+        keep
+    }
+
+    fn keep_name(&self, state: &mut State, asker: (Asker, u64), node: &Node, lease: Duration) -> Keep {
+        let Ok(inode) = state.inodes.get(node.ino) else { return Keep::default() };
+        let wanted = match node.stat.is_dir() {
+            // Its mtime takes another question.
+            true => Keep { name: NAME_TIME, attributes: Duration::ZERO },
+            false if inode.open.writers() > 0 => Keep::default(),
+            // A file that has just been written is likely to be renamed.
+            false if inode.is_just_made() => Keep { name: Duration::ZERO, attributes: LONGEST },
+            false => Keep { name: NAME_TIME, attributes: LONGEST },
+        };
+        self.keep(state, asker, node, lease, wanted)
     }
 
     /// A look-up that waits for nothing, if a lease allows that. The kernel may hold the directory's lock, which
-    /// dropping a name needs. So while names are being dropped, this gives the state from before.
-    pub fn lookup_leased(&self, parent: u64, name: &OsStr) -> Option<(Option<Node>, Keep)> {
+    /// dropping a name can need. So while names are being dropped, this gives the state from before.
+    pub fn lookup_leased(&self, asker: Asker, parent: u64, name: &OsStr) -> Option<(Option<Node>, Keep)> {
         let is_snapshot = self.session.is_snapshot();
         if (self.leases.is_none() && !is_snapshot) || name.len() > NAME {
             return None;
@@ -101,34 +120,34 @@ impl Volume {
             Node::of(ino, inode)
         });
         let keep = match lease {
-            Some(lease) => Self::keep(state, parent, &path, node.as_ref(), lease),
+            Some(lease) => {
+                node.as_ref().map(|it| self.keep_name(state, (asker, parent), it, lease)).unwrap_or_default()
+            }
             None => of_snapshot(node.as_ref()),
         };
         Some((node, keep))
     }
 
     /// For what any other look-up has found.
-    pub fn keep_found(&self, parent: u64, name: &OsStr, node: Option<&Node>) -> Keep {
+    pub fn keep_found(&self, thread: u32, parent: u64, name: &OsStr, node: Option<&Node>) -> Keep {
         if self.session.is_snapshot() {
             return of_snapshot(node);
         }
-        let Some(path) = self.leases.as_ref().and_then(|_| self.path_in(parent, name)) else {
+        let Some((path, node)) = self.leases.as_ref().and_then(|_| self.path_in(parent, name)).zip(node)
+        else {
             return Keep::default();
         };
         let (now, state) = (self.now(), &mut *self.state.lock());
         match self.leased(state, &path, now) {
-            Some((found, lease))
-                if found.as_ref() == node.map(|it| &it.stat)
-                    && state.inodes.at(&path) == node.map(|it| it.ino) =>
-            {
-                Self::keep(state, parent, &path, node, lease)
+            Some((Some(found), lease)) if found == node.stat && state.inodes.at(&path) == Some(node.ino) => {
+                self.keep_name(state, (thread.into(), parent), node, lease)
             }
             _ => Keep::default(),
         }
     }
 
     /// For the answer to a `stat`.
-    pub fn keep_attributes(&self, node: &Node) -> Option<Duration> {
+    pub fn keep_attributes(&self, thread: u32, node: &Node) -> Option<Duration> {
         if self.session.is_snapshot() {
             return Some(FOR_EVER);
         }
@@ -149,17 +168,16 @@ impl Volume {
             return None;
         }
         let parent = state.inodes.at(&parent_of(path))?;
-        let keep = Self::keep(state, parent, path, Some(&found), lease);
-        state.kept.note_made(path);
-        Some(if found.stat.is_dir() { keep.name } else { keep.attributes })
+        let is_written = state.inodes.get(node.ino).ok()?.open.writers() > 0;
+        let wanted = Keep { name: Duration::ZERO, attributes: LONGEST };
+        (!is_written).then(|| self.keep(state, (thread.into(), parent), &found, lease, wanted).attributes)
     }
 
-    /// Comes first in a request that opens or changes the inode. True if the kernel may go on with its attributes.
-    pub fn note_used(&self, ino: u64) -> bool {
+    /// Whether the kernel may go on with the inode's attributes once it has opened it for reading.
+    pub fn keeps_attributes(&self, ino: u64) -> bool {
         let State { inodes, kept, .. } = &mut *self.state.lock();
         let Ok(inode) = inodes.get(ino) else { return false };
-        kept.note_made(&inode.stat.path);
-        (self.session.is_snapshot() || kept.get(&inode.stat.path).is_some())
+        (self.session.is_snapshot() || kept.has(&inode.stat.path))
             && inode.stat.size < crate::volume::files::SPARSE
     }
 }

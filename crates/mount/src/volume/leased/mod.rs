@@ -1,4 +1,4 @@
-//! Lets the kernel keep names, misses and attributes.
+//! Lets the kernel keep names and attributes. It keeps no misses, since only their directory's lock could drop those.
 //!
 //! Two things must hold. The kernel has nothing older than what the mount has shown: a [`watch`] finds what has changed,
 //! and that is [dropped](drops) before any newer answer. And it has nothing that another mount's finished call has
@@ -9,6 +9,9 @@ mod drops;
 mod kept;
 mod moves;
 mod recalls;
+mod receipts;
+mod unhash;
+mod unwatched;
 mod watch;
 
 use std::time::Duration;
@@ -20,6 +23,9 @@ use tokio::sync::Notify;
 
 pub use self::answers::Keep;
 pub use self::kept::Kept;
+pub use self::receipts::Asker;
+use self::receipts::Receipts;
+use self::unhash::Unhashing;
 use super::{State, Volume};
 use crate::cache::{Asked, parent_in};
 use crate::errors::Result;
@@ -32,12 +38,26 @@ pub struct Leases {
     is_awaited: Notify,
     has_checked: Notify,
     has_asked: Notify,
+    has_forgotten: Notify,
+    receipts: Receipts,
+    unhashing: Unhashing,
 }
 
 impl Leases {
     pub fn new(session: Session) -> Self {
-        let (wanted, is_wanted, is_awaited, has_checked, has_asked) = Default::default();
-        Self { held: ReadLeases::new(session), wanted, is_wanted, is_awaited, has_checked, has_asked }
+        let (wanted, is_wanted, is_awaited, has_checked, has_asked, has_forgotten, receipts, unhashing) =
+            Default::default();
+        Self {
+            held: ReadLeases::new(session),
+            wanted,
+            is_wanted,
+            is_awaited,
+            has_checked,
+            has_asked,
+            has_forgotten,
+            receipts,
+            unhashing,
+        }
     }
 
     /// How long the lease lasts. It is asked for if that is due.
@@ -167,8 +187,7 @@ impl Volume {
 
     /// Makes up for the look-up that the kernel has saved, if the lease on that name has been recalled since.
     pub(super) async fn catch_up_if_kept(&self, ino: u64) -> Result<()> {
-        let path =
-            self.path_of(ino)?.filter(|path| !path.is_root() && self.state.lock().kept.get(path).is_some());
+        let path = self.path_of(ino)?.filter(|path| !path.is_root() && self.state.lock().kept.has(path));
         if let Some(path) = path.filter(|path| !self.has_leased(path)) {
             self.catch_up(&path, self.check_above(&path)).await?;
             self.node(ino).await?;

@@ -1,24 +1,25 @@
 //! The mount's own changes to names that the kernel keeps. A rename takes those along to paths with other leases.
 
 use std::ffi::OsStr;
-use std::time::Instant;
 
 use fuser::AccessFlags;
-use plait_client::{Kind, Path, Stat};
+use plait_client::{Path, Stat};
+use rustc_hash::FxHashSet;
 
 use super::Subject;
-use super::drops::{Drops, Outdated};
-use super::kept::Name;
+use super::kept::{NAME_TIME, Name, moved};
+use super::receipts::kernel_time;
 use crate::cache::parent_in;
 use crate::errors::Result;
 use crate::volume::{State, Volume};
 
-struct Moving<'a>(&'a Volume, Path);
+/// A rename, with the kept names at its target.
+struct Moving<'a>(&'a Volume, (Path, Path), Vec<(Path, Name)>);
 
 impl Drop for Moving<'_> {
     fn drop(&mut self) {
         let moving = &mut self.0.state.lock().kept.moving;
-        _ = moving.iter().position(|path| *path == self.1).map(|at| moving.swap_remove(at));
+        _ = moving.iter().position(|rename| *rename == self.1).map(|at| moving.swap_remove(at));
     }
 }
 
@@ -26,7 +27,7 @@ impl Volume {
     /// Follows a call that has made or removed the name.
     pub fn note_replaced(&self, parent: u64, name: &OsStr) {
         if let Some(path) = self.path_in(parent, name) {
-            self.state.lock().kept.forget(&path);
+            self.state.lock().kept.note_all_gone(&path, |_| false);
         }
     }
 
@@ -37,23 +38,32 @@ impl Volume {
         }
     }
 
+    pub(super) fn kept_from(&self, top: &Path) -> Vec<(Path, Name)> {
+        self.state.lock().kept.at_or_below(top).map(|(path, name)| (path.clone(), name.clone())).collect()
+    }
+
+    /// Waits until what the kernel now keeps at and below `top` needs no lease.
     pub(super) async fn outwait_kept(&self, top: &Path) {
-        let end = self.state.lock().kept.end(top);
-        if let Some(end) = end {
-            tokio::time::sleep_until(end.into()).await;
+        for (_, name) in self.kept_from(top) {
+            while !name.lease_needed().is_zero() {
+                name.name.check_threads();
+                tokio::time::sleep(NAME_TIME / 8).await;
+            }
+            self.drop_attributes(name.ino);
         }
     }
 
     /// Whether `path` is leased for as long as the kernel would keep `name` there.
     fn can_take(&self, state: &mut State, path: &Path, name: &Name) -> bool {
-        let is_dir = name.found.as_ref().is_some_and(|(_, stat)| stat.is_dir());
-        let dir = if is_dir { path.as_bytes() } else { parent_in(path.as_bytes()) };
-        let needed = name.until.saturating_duration_since(Instant::now());
-        needed.is_zero()
-            || (self.lease(state, Subject::Entries(dir)) >= needed && state.cache.watched.has_entries(dir))
+        let path = path.as_bytes();
+        let subject =
+            if name.shown.is_dir() { Subject::Place(path) } else { Subject::Entries(parent_in(path)) };
+        name.name.check_threads();
+        let needed = name.lease_needed();
+        needed.is_zero() || self.lease(state, subject) >= needed
     }
 
-    /// Makes `rename`, once the names that the kernel keeps at and below its source are covered at its target too.
+    /// Makes `rename`. It returns once the names that the kernel keeps at and below its source are covered at its target.
     pub async fn moving(
         &self,
         from: (u64, &OsStr),
@@ -65,41 +75,45 @@ impl Volume {
         else {
             return rename.await;
         };
-        self.state.lock().kept.moving.push(source.clone());
-        let _moving = Moving(self, source.clone());
-        let at_target = |(path, name): (&Path, &Name)| match path.below(&source) {
-            Some(rest) => Some((target.join(rest).ok()?, name.clone())),
-            None => Some((target.clone(), Name { parent: to.0, ..name.clone() })),
-        };
-        let moved: Vec<_> = self.state.lock().kept.at_or_below(&source).filter_map(at_target).collect();
-        let is_file = matches!(&moved[..], [(path, Name { found: Some((_, stat)), .. })] if *path == target && stat.kind == Kind::File);
-        let is_leased = loop {
-            let asked = leases.has_asked.notified();
-            let until = {
-                let state = &mut *self.state.lock();
-                let lacking = moved.iter().filter(|(path, name)| !self.can_take(state, path, name));
-                let Some(until) = lacking.map(|(_, name)| name.until).min() else { break true };
-                // Every use of a file reaches the mount once its attributes are dropped, so the watch is enough.
-                if is_file && state.cache.watched.has_entries(parent_in(target.as_bytes())) {
-                    break false;
-                }
-                until
-            };
-            _ = tokio::time::timeout_at(until.into(), asked).await;
-        };
-        for (path, name) in moved {
-            let made_by = name.made_by.filter(|_| path != target);
-            self.state.lock().kept.add(&path, Name { made_by, ..name });
-        }
-        rename.await?;
-        let mut drops = Drops::default();
-        {
+        let mut moving = Moving(self, (source.clone(), target.clone()), Vec::new());
+        self.state.lock().kept.moving.push(moving.1.clone());
+        let names = self.kept_from(&source);
+        for (path, name) in &names {
+            let Some(path) = moved(path, &moving.1) else { continue };
+            let mut name = name.clone();
+            if path == target {
+                name.parent = to.0;
+            }
+            if self.drop_attributes(name.ino) && name.name.have_expired(NAME_TIME, kernel_time()) {
+                continue;
+            }
             let state = &mut *self.state.lock();
-            state.kept.forget(&source);
-            state.kept.note_made(&target);
-            drops.add(state, &target, if is_leased { Outdated::Attributes } else { Outdated::Name });
+            state.cache.watched.add_name(path.as_bytes());
+            state.kept.insert(path.clone(), name.clone());
+            // The leases are asked for meanwhile.
+            self.can_take(state, &path, &name);
+            moving.2.push((path, name));
         }
-        drop(drops.start(self));
+        let replaces_dir = self.state.lock().inodes.stat_at(&target).is_some_and(Stat::is_dir);
+        let outcome = rename.await;
+        for (path, name) in moving.2.iter().filter(|_| outcome.is_ok()) {
+            loop {
+                let asked = leases.has_asked.notified();
+                if self.can_take(&mut self.state.lock(), path, name) {
+                    break;
+                }
+                _ = tokio::time::timeout(NAME_TIME / 8, asked).await;
+            }
+        }
+        let left = if outcome.is_ok() { &names } else { &moving.2 };
+        left.iter().for_each(|(path, name)| self.state.lock().kept.remove(path, name));
+        outcome?;
+        let inodes: FxHashSet<_> = names.iter().map(|(_, name)| name.ino).collect();
+        self.state.lock().kept.note_all_gone(&target, |ino| inodes.contains(&ino));
+        if replaces_dir {
+            // Its success shows that this had emptied.
+            self.drop_older().await;
+        }
         Ok(())
     }
 }

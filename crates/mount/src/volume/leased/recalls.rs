@@ -31,9 +31,8 @@ impl Volume {
                     recalls = &mut listening => {
                         let Ok(recalls) = recalls else { break };
                         let (volume, (polls, notices)) = (self.clone(), recalls.into_iter().unzip());
-                        let dropped = self.drop_recalled(notices);
                         tasks.spawn(async move {
-                            dropped.await;
+                            volume.drop_recalled(notices).await;
                             if let Some(leases) = &volume.leases {
                                 _ = leases.held.confirm(polls).await;
                             }
@@ -55,13 +54,16 @@ impl Volume {
         leases.has_asked.notify_waiters();
     }
 
-    fn drop_recalled(&self, notices: Vec<Notice>) -> impl Future<Output = ()> + use<> {
-        let mut drops = Drops::default();
+    async fn drop_recalled(&self, notices: Vec<Notice>) {
+        let (mut drops, mut maybe_closed) = (Drops::default(), Vec::new());
         for Notice { scope, path, other, is_moved } in notices {
             let outdated = match (scope, is_moved) {
                 (Scope::Place(_), true) => Outdated::Gone,
                 (Scope::Entries(_), true) => Outdated::Name,
-                (Scope::Place(_), false) if self.checks_modes => Outdated::Access,
+                (Scope::Place(_), false) if self.checks_modes => {
+                    maybe_closed.push(path.clone());
+                    Outdated::Attributes
+                }
                 (_, false) => Outdated::Attributes,
             };
             let state = &mut *self.state.lock();
@@ -70,7 +72,10 @@ impl Volume {
                 drops.add_time_above(state, &path);
             }
         }
-        drops.start(self)
+        drops.run(self).await;
+        for dir in maybe_closed {
+            self.outwait_kept(&dir).await;
+        }
     }
 
     /// Follows the unmounting. If that `is_lazy`, programs may still be inside.

@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use fuser::AccessFlags;
 use plait_client::{CacheWatch, Difference, Error, Event, Path, Result, Session, Stat};
 use plait_model::OrderKey;
 
 use super::Leases;
 use super::drops::{Drops, Outdated};
+use super::kept::moved;
 use crate::cache::{WATCH_SILENCE, agrees};
 use crate::predict::UNSTAMPED;
 use crate::volume::{State, Volume};
@@ -39,7 +41,7 @@ impl Volume {
     pub async fn drop_older(&self) {
         let Some(leases) = &self.leases else { return };
         let (unchecked, began) = (self.session.horizon().unchecked, Instant::now());
-        let end = loop {
+        loop {
             let has_checked = leases.has_checked.notified();
             {
                 let State { cache, kept, .. } = &mut *self.state.lock();
@@ -49,15 +51,13 @@ impl Volume {
                 // The watch needs every shard, and the answer may not.
                 cache.watched.run.take_if(|_| began.elapsed() >= WATCH_SILENCE && !kept.is_dropping);
                 if cache.watched.run.is_none() {
-                    break kept.end(&Path::default());
+                    break;
                 }
             }
             leases.is_awaited.notify_one();
             _ = tokio::time::timeout(WATCH_SILENCE, has_checked).await;
-        };
-        if let Some(end) = end {
-            tokio::time::sleep_until(end.into()).await;
         }
+        Box::pin(self.drop_unwatched(&self.session)).await;
     }
 
     pub async fn keep_watch(self: Arc<Self>, watcher: Session) {
@@ -66,8 +66,6 @@ impl Volume {
             let outcome = self.watch_while_used(leases, &watcher).await;
             self.state.lock().cache.watched.run = None;
             leases.has_checked.notify_waiters();
-            // The next run knows nothing of what has changed before it.
-            self.outwait_kept(&Path::default()).await;
             if let Err(error) = outcome {
                 tracing::debug!("the watch for other writers failed: {error}");
                 tokio::time::sleep(AFTER_FAILURE).await;
@@ -79,6 +77,8 @@ impl Volume {
     async fn watch_while_used(&self, leases: &Leases, watcher: &Session) -> Result<()> {
         let unchecked = self.session.horizon().unchecked;
         let mut watch = CacheWatch::begin(self.session.clone(), watcher.clone()).await?;
+        // This run knows nothing of what has changed before it.
+        self.drop_unwatched(watcher).await;
         let (mut swept, mut wait) = (Instant::now(), Duration::ZERO);
         {
             let watched = &mut self.state.lock().cache.watched;
@@ -86,14 +86,15 @@ impl Volume {
         }
         loop {
             let asked = self.now();
+            if swept.elapsed() > SWEEP_EVERY {
+                swept = asked.at;
+                self.sweep_kept();
+                self.state.lock().cache.watched.sweep();
+            }
             let (gaps, closed_gaps) = {
-                let State { cache, kept, last_used, .. } = &mut *self.state.lock();
+                let State { cache, last_used, .. } = &mut *self.state.lock();
                 if cache.watched.run.is_none() || last_used.elapsed() > IDLE {
                     return Ok(());
-                } else if swept.elapsed() > SWEEP_EVERY {
-                    swept = asked.at;
-                    cache.watched.sweep();
-                    kept.sweep();
                 }
                 if asked.horizon.unchecked > cache.watched.checked {
                     wait = Duration::ZERO;
@@ -117,13 +118,21 @@ impl Volume {
                     wait = Duration::ZERO;
                     continue;
                 }
-                reports
-                    .iter()
-                    .for_each(|(path, report)| self.drop_from_kernel(state, &mut drops, path, report));
+                for (path, report) in &reports {
+                    // The kernel is about to move that name itself.
+                    let targets =
+                        state.kept.moving.iter().filter_map(|rename| reports.get(&moved(path, rename)?));
+                    if !targets
+                        .filter_map(|it| it.own.as_ref()?.as_ref())
+                        .any(|it| self.is_own(it.lineage.born))
+                    {
+                        self.drop_from_kernel(state, &mut drops, path, report);
+                    }
+                }
                 state.kept.is_dropping = !reports.is_empty();
                 drops
             };
-            dropped.start(self).await;
+            dropped.run(self).await;
             {
                 let state = &mut *self.state.lock();
                 reports.into_iter().for_each(|(path, report)| self.drop_from_cache(state, &path, report));
@@ -199,35 +208,33 @@ impl Volume {
         {
             drops.add_time_above(state, path);
         }
-        let shown = state.kept.get(path).map(|name| name.found.as_ref().map(|(_, stat)| stat));
         // The kernel may keep names below a directory, and not that itself.
-        let Some(shown) = shown.or_else(|| state.inodes.stat_at(path).filter(|it| it.is_dir()).map(Some))
-        else {
-            return;
-        };
-        let outdated = match (shown, &report.own) {
-            _ if report.is_occupied_by_others && !shown.is_some_and(Stat::is_dir) => Outdated::Name,
-            (_, None) | (None, Some(None)) => return,
-            (Some(old), Some(Some(new))) if agrees(old, new) => return,
+        let dir = state.inodes.stat_at(path).filter(|it| it.is_dir() && !state.kept.has(path));
+        let shown = state.kept.at(path).map(|name| &name.shown).chain(dir);
+        let outdated = shown.filter_map(|old| match &report.own {
+            _ if report.is_occupied_by_others && !old.is_dir() => Some(Outdated::Name),
+            new => self.outdated(old, new.as_ref()?.as_ref()),
+        });
+        if let Some(outdated) = outdated.max() {
+            drops.add(state, path, outdated);
+        }
+    }
+
+    pub(super) fn outdated(&self, old: &Stat, new: Option<&Stat>) -> Option<Outdated> {
+        Some(match new {
+            Some(new) if agrees(old, new) => return None,
             // The kernel has followed the call that gave it this name.
-            (_, Some(Some(new))) if self.is_own(new.lineage.born) && self.is_own(new.last) => {
-                Outdated::Attributes
-            }
-            (Some(old), Some(Some(new))) if (old.kind, old.lineage.born) == (new.kind, new.lineage.born) => {
-                match new.is_dir() && self.checks_modes && old.mode != new.mode {
+            Some(new) if self.is_own(new.lineage.born) && self.is_own(new.last) => Outdated::Attributes,
+            Some(new) if (old.kind, old.lineage.born) == (new.kind, new.lineage.born) => {
+                match new.is_dir() && self.permit(new, AccessFlags::X_OK).is_err() {
                     true => Outdated::Access,
                     false => Outdated::Attributes,
                 }
             }
             // The mount's own removal of an earlier one may be reported only now.
-            (Some(old), Some(None))
-                if !self.is_own(old.lineage.born) && old.last.is_some() && !old.is_dir() =>
-            {
-                Outdated::Gone
-            }
+            None if !self.is_own(old.lineage.born) && old.last.is_some() && !old.is_dir() => Outdated::Gone,
             _ => Outdated::Name,
-        };
-        drops.add(state, path, outdated);
+        })
     }
 
     /// Whether the cache has the name as the watch found it.

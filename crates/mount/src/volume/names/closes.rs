@@ -149,7 +149,7 @@ impl Volume {
             let last = self.drain().await;
             self.session.await_site().await.map_err(errno)?;
             if self.leases.is_some() {
-                self.drop_older().await;
+                self.drop_older_holding(|_| true).await;
             } else {
                 self.state.lock().cache.clear(last);
             }

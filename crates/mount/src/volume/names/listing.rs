@@ -10,7 +10,7 @@ use plait_client::{Kind, Listing, Path, Stat};
 
 use crate::aliases;
 use crate::cache::{parent_of, split};
-use crate::errors::{Result, errno, warn};
+use crate::errors::{Result, ensure, errno, warn};
 use crate::inodes::Link;
 use crate::volume::Volume;
 
@@ -30,13 +30,16 @@ pub struct OpenDir {
     omitted: Option<Path>,
     /// The directory, until the pass has those in it that have emptied.
     unfinished: Option<Path>,
+    /// How many entries may be shown.
+    shown: usize,
     _lister: Arc<()>,
 }
 
 impl OpenDir {
     /// The entries from `offset` on: where the next one is, and the inode number, kind and name.
     pub fn entries(&self, offset: u64) -> impl Iterator<Item = (u64, u64, Kind, &OsStr)> {
-        let entries = self.entries.get(offset as usize..).unwrap_or_default().iter().zip(offset + 1..);
+        let entries =
+            self.entries.get(offset as usize..self.shown).unwrap_or_default().iter().zip(offset + 1..);
         entries.map(|((ino, kind, name), next)| (next, *ino, *kind, OsStr::from_bytes(name)))
     }
 }
@@ -112,8 +115,22 @@ impl Volume {
         Ok(OpenDir { _lister: self.state.lock().inodes.get(ino)?.dir.lister(), ..OpenDir::default() })
     }
 
-    /// Makes `dir` hold the entry at `offset`, if there is one. Offset zero starts a new pass.
-    pub async fn readdir(&self, ino: u64, dir: &mut OpenDir, offset: u64) -> Result<()> {
+    /// Makes `dir` hold the entry at `offset`, if there is one, and drops what is older. Offset zero starts a new pass.
+    pub async fn show_entries(self: &Arc<Self>, ino: u64, dir: &mut OpenDir, offset: u64) -> Result<()> {
+        const DOTS: u64 = 2;
+        let outcome = self.showing(self.readdir(ino, dir, offset)).await;
+        let is_old =
+            outcome.is_ok() && offset > 0 && dir.shown == dir.entries.len() && dir.shown as u64 > DOTS;
+        if is_old || self.drop_older_holding(|locked| locked == ino).await {
+            dir.shown = dir.entries.len();
+            return outcome;
+        }
+        // The kernel frees the lock after each answer, and repeats no listing that fails.
+        dir.shown = offset as usize + 1;
+        ensure(outcome.is_ok() && offset < DOTS, Errno::ESTALE)
+    }
+
+    async fn readdir(&self, ino: u64, dir: &mut OpenDir, offset: u64) -> Result<()> {
         if offset == 0 || dir.entries.is_empty() {
             let _pin = self.pin(ino).await;
             let path = self.path_to_list(ino)?;

@@ -70,6 +70,9 @@ impl Volume {
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
         let claim = self.reserve_existing(parent, &path, true).await?;
         check_empty(&path).await?;
+        // Its success shows that the directory has emptied.
+        let locked = [Some(parent), self.known_child(parent, name)];
+        ensure(self.drop_older_holding(|dir| locked.contains(&Some(dir))).await, Errno::ESTALE)?;
         self.admit_removal(parent, &path).await?;
         // A file's listing is empty too, and other interfaces put one there without a claim.
         ensure(self.look(&path, |_, found| found).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
