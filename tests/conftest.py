@@ -96,3 +96,32 @@ def blind_mount(cluster, container, tmp_path):
     """A mount at Arden that can trace no caller."""
     with mounted_blind(cluster, "arden", container, tmp_path / "blind") as top:
         yield top
+
+
+@pytest.fixture(scope="session")
+def s3_cluster(tmp_path_factory):
+    """One site with S3 endpoints. Tests share it, so none may harm it."""
+    with running(tmp_path_factory.mktemp("s3"), "--sites=arden", "--s3") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="session")
+def s3_site(s3_cluster):
+    from s3 import Site  # Not every environment that runs some of the tests has boto3.
+
+    return Site.of(s3_cluster, "arden")
+
+
+@pytest.fixture
+def buckets(s3_site, container):
+    """A new bucket named `container`, through each of the site's two endpoints."""
+    from s3 import Bucket
+
+    both = [Bucket(s3_site.client(endpoint), container) for endpoint in (0, 1)]
+    both[1].create_bucket()
+    return both
+
+
+@pytest.fixture
+def bucket(buckets):
+    return buckets[0]

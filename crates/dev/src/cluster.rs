@@ -14,7 +14,7 @@ use rustix::process::Signal;
 use crate::daemon::Daemon;
 use crate::ready::{self, retry, supervise};
 use crate::wan::{self, Partition, Plan, Traffic};
-use crate::{Options, Program, ports};
+use crate::{Options, Program, ports, s3};
 
 /// A dev cluster's directory. All state is in there, so any number of processes may have it open.
 ///
@@ -127,6 +127,7 @@ impl Cluster {
     pub fn up(&self) -> Result<()> {
         let nodes = self.nodes()?;
         self.start_all(&nodes)?;
+        self.start_s3()?;
         let (sites, partitions) = (self.sites()?, self.plan()?.partitions);
         // A site that is split inside may never serve.
         if partitions.iter().any(|cut| cut.sides().any(|name| !sites.contains(name))) {
@@ -331,7 +332,7 @@ impl Cluster {
         retry(|| Ok(self.wan_pid()?.map_or(Ok(()), |_| self.traffic().map(drop))))
     }
 
-    fn command(&self, words: &[&str], path: &Path) -> Command {
+    pub(crate) fn command(&self, words: &[&str], path: &Path) -> Command {
         let mut command = self.program.command();
         command.args(words).arg(path);
         command
@@ -351,9 +352,16 @@ impl Cluster {
 
     /// Found by their folders, so that a damaged topology cannot keep a cluster from stopping.
     fn daemons(&self) -> Result<Vec<Daemon>> {
-        let folders = fs::read_dir(&self.dir)?.flatten().map(|entry| entry.path());
+        let folders: Vec<_> = fs::read_dir(&self.dir)?.flatten().map(|entry| entry.path()).collect();
+        let endpoints = folders.iter().flat_map(|folder| s3::daemons_in(folder));
         let ours = |folder: &PathBuf| *folder == Plan::folder(&self.dir) || folder.join("node.pem").exists();
-        Ok(folders.filter(ours).map(|folder| Daemon { folder }).collect())
+        Ok(folders
+            .iter()
+            .filter(|it| ours(it))
+            .cloned()
+            .map(|folder| Daemon { folder })
+            .chain(endpoints)
+            .collect())
     }
 }
 

@@ -7,6 +7,7 @@ mod options;
 pub mod ports;
 mod program;
 mod ready;
+mod s3;
 pub mod wan;
 
 pub use cluster::Cluster;
@@ -14,3 +15,4 @@ pub use interrupt::{interruptible, interruption};
 pub use options::Options;
 pub use plait_net::deploy::Settings;
 pub use program::Program;
+pub use s3::{S3Client, S3Settings};

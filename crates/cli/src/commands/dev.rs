@@ -76,6 +76,9 @@ pub struct Up {
     /// Relay the traffic inside sites too, so that single nodes can be cut off
     #[arg(long)]
     node_links: bool,
+    /// Also run two S3 endpoints at each site, and write DIR/SITE.s3.env for their clients
+    #[arg(long)]
+    s3: bool,
     /// How long replaced and deleted versions stay beyond the window; 0 for none [default: --retention, or else 1day]
     #[arg(long, value_name = "TIME", value_parser = parse_history)]
     history: Option<std::time::Duration>,
@@ -112,8 +115,11 @@ impl Command {
 
 impl Up {
     fn run(self, context: &Context) -> Result<()> {
-        let (dir, fresh) = (self.dir.clone(), !Cluster::exists(&self.dir));
+        let (dir, fresh, s3) = (self.dir.clone(), !Cluster::exists(&self.dir), self.s3);
         let cluster = if fresh { self.create(context) } else { self.reopen(context) }?;
+        if s3 {
+            cluster.add_s3()?;
+        }
         if let Err(error) = cluster.up() {
             if fresh {
                 cluster.down()?;
@@ -125,6 +131,13 @@ impl Up {
         for site in cluster.sites()? {
             let file = cluster.client_file(&site).display().to_string();
             writeln!(out, "  export PLAIT_CONFIG={}", shlex::try_quote(&file)?)?;
+        }
+        for file in cluster.sites()?.iter().map(|site| cluster.s3_env_file(site)).filter(|it| it.exists()) {
+            writeln!(
+                out,
+                "  set -a; . {}; set +a    # for S3 clients",
+                shlex::try_quote(&file.display().to_string())?
+            )?;
         }
         writeln!(out, "To stop it:\n  plait dev down {}", shlex::try_quote(&dir.display().to_string())?)?;
         show_partitions(&cluster)
@@ -175,6 +188,9 @@ fn status(cluster: &Cluster) -> Result<()> {
     let state = |pid: Option<u32>| pid.map_or("down".into(), |pid| format!("pid {pid}"));
     for node in cluster.nodes()? {
         writeln!(out, "{node:<12} {}", state(cluster.pid(&node)?))?;
+    }
+    for (endpoint, pid) in cluster.s3_pids()? {
+        writeln!(out, "{endpoint:<12} {}", state(pid))?;
     }
     let wan = cluster.wan_pid()?;
     writeln!(out, "{:<12} {}", "WAN", state(wan))?;

@@ -15,6 +15,7 @@ mod mount;
 mod node;
 mod quota;
 mod read;
+mod s3;
 mod search;
 mod snapshot;
 mod status;
@@ -40,6 +41,8 @@ pub enum Command {
     Follow(follow::Command),
     #[command(flatten)]
     Mount(mount::Command),
+    /// Serve the containers of a site to S3 clients
+    S3(s3::Command),
     #[command(flatten)]
     Status(status::Command),
     /// Name states of a container, which stay readable until they are deleted
@@ -87,6 +90,7 @@ impl Command {
             Self::Status(command) => block_on(command.run(&context.client_config()?))?,
             Self::Snapshot(command) => block_on(command.run(&context.client_config()?))?,
             Self::Mount(command) => return command.run(context),
+            Self::S3(command) => command.run(context)?,
             Self::Admin(command) => block_on(command.run())?,
             Self::Deploy(command) => command.run()?,
             Self::Node(command) => return command.run(context),

@@ -1,0 +1,110 @@
+//! Creating, finding, listing and deleting buckets.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use plait_client::Bytes;
+use plait_model::access::ANY_CONTAINER;
+use plait_model::{Change, Container};
+use s3s::dto::{self, *};
+use s3s::{S3Request, S3Response};
+
+use super::list::owner;
+use super::{flush_if_asked, reply};
+use crate::bucket::{Bucket, is_content, tombstone};
+use crate::error::{Result, ensure};
+use crate::object::timestamp;
+use crate::sessions::Sessions;
+use crate::users::User;
+
+/// How many buckets a listing looks into at once.
+const AT_ONCE: usize = 32;
+
+/// The containers that the user may read, in order.
+pub async fn containers(sessions: &Sessions, user: &User) -> Result<Vec<Container>> {
+    let reader = sessions.reading.get(user, ANY_CONTAINER).await?.fresh().await?;
+    Ok(reader.session().containers().await?.into_iter().collect())
+}
+
+pub async fn list(
+    sessions: &Sessions,
+    user: Arc<User>,
+    input: ListBucketsInput,
+) -> Result<S3Response<ListBucketsOutput>> {
+    let ListBucketsInput { prefix, continuation_token: after, max_buckets, .. } = input;
+    ensure!(max_buckets.is_none_or(|most| most > 0), InvalidArgument, "max-buckets must be above zero");
+    let most = max_buckets.map_or(usize::MAX, |most| most as usize);
+    let mut names = containers(sessions, &user).await?;
+    names.retain(|name| name.as_str().starts_with(prefix.as_deref().unwrap_or_default()));
+    names.retain(|name| Some(name.as_str()) > after.as_deref());
+    let mut found = Vec::new();
+    for names in names.chunks(AT_ONCE) {
+        let looks: Vec<_> = names.iter().map(|name| describe(sessions, user.clone(), name)).collect();
+        found.extend(try_join_all(looks).await?.into_iter().flatten());
+        if found.len() > most {
+            break;
+        }
+    }
+    let continuation_token = found.get(most).and_then(|_| found[most - 1].name.clone());
+    found.truncate(most);
+    reply(ListBucketsOutput { buckets: Some(found), continuation_token, owner: owner(), prefix })
+}
+
+async fn describe(sessions: &Sessions, user: Arc<User>, name: &Container) -> Result<Option<dto::Bucket>> {
+    let bucket = Bucket::open(sessions, user, name.as_str()).await?;
+    bucket.reader.fresh().await?;
+    // Clients need a date, and a container has none.
+    let described =
+        dto::Bucket { name: Some(name.to_string()), creation_date: Some(timestamp(0)), bucket_region: None };
+    Ok(bucket.exists().await?.then_some(described))
+}
+
+/// It succeeds for a bucket that exists, as in S3's first region.
+pub async fn create(
+    bucket: Bucket<'_>,
+    request: S3Request<CreateBucketInput>,
+) -> Result<S3Response<CreateBucketOutput>> {
+    let settings = request.input.create_bucket_configuration.unwrap_or_default();
+    let is_plain = settings.bucket.is_none() && settings.location.is_none();
+    ensure!(is_plain, NotImplemented, "directory buckets are not supported");
+    let writer = bucket.writer(0).await?;
+    futures::try_join!(bucket.reader.fresh(), writer.catch_up())?;
+    if !bucket.exists().await? {
+        let is_valid = s3s::path::check_bucket_name(bucket.name.as_str());
+        ensure!(is_valid, InvalidBucketName, "use 3 to 63 lower-case letters, digits, '.' or '-'");
+        // In a new container this is the first record, and leaves no file.
+        writer.session.delete(tombstone()).await?;
+        writer.publish().await?;
+    }
+    flush_if_asked(&request.headers, &writer).await?;
+    reply(CreateBucketOutput { location: Some(format!("/{}", bucket.name)) })
+}
+
+/// For the calls that only tell that it exists, or give a setting that no bucket can change.
+pub async fn head<I, O: Default>(bucket: Bucket<'_>, _: S3Request<I>) -> Result<S3Response<O>> {
+    bucket.existing().await?;
+    reply(O::default())
+}
+
+/// Empty directories and unfinished uploads go with it. An object that comes meanwhile brings the bucket back.
+pub async fn delete(
+    bucket: Bucket<'_>,
+    request: S3Request<DeleteBucketInput>,
+) -> Result<S3Response<DeleteBucketOutput>> {
+    let writer = bucket.writer(0).await?;
+    let (mut listing, mut leftovers) = (bucket.existing().await?.list("", true)?, Vec::new());
+    while let Some(stat) = listing.next().await? {
+        ensure!(!is_content(&stat), BucketNotEmpty, "the bucket still has {:?}", stat.path);
+        leftovers.push(stat.path);
+    }
+    writer.catch_up().await?;
+    let mut queued = Vec::new();
+    for path in leftovers {
+        queued.push(writer.session.start_change(path, Change::Delete).await?);
+    }
+    try_join_all(queued).await?;
+    writer.session.put(tombstone(), Bytes::new()).await?;
+    writer.publish().await?;
+    flush_if_asked(&request.headers, &writer).await?;
+    reply(DeleteBucketOutput {})
+}

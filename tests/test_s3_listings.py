@@ -1,0 +1,54 @@
+"""S3's listings, against a sorted list of the keys."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+
+def expected(keys, prefix, delimiter, after):
+    def entry(key):
+        head, found, _ = key[len(prefix) :].partition(delimiter) if delimiter else ("", "", "")
+        return (prefix + head + found, True) if found else (key, False)
+
+    return sorted(it for it in {entry(key) for key in keys if key.startswith(prefix)} if it[0] > after)
+
+
+def test_pages_have_what_s3_would_list_in_its_order(bucket):
+    rng = random.Random(1)
+
+    def text(most):
+        return "".join(rng.choices("aab-0//é", k=rng.randint(0, most)))
+
+    valid = [key for key in (text(6) for _ in range(900)) if key and key[0] != "/" and "//" not in key]
+    keys = list({key.removesuffix("/"): key for key in valid}.values())
+    with ThreadPoolExecutor(10) as pool:
+        list(pool.map(bucket.put, keys))
+    bucket.create_multipart_upload(Key="unfinished")
+    assert bucket.listed() == sorted(keys)
+    for _ in range(150):
+        prefix, delimiter = text(2), rng.choice(["", "/", "/", "/", "-", "a/", "é"])
+        after = rng.choice(["", text(3), prefix + text(3)])
+        call, start = rng.choice([("list_objects", "Marker"), ("list_objects_v2", "StartAfter")])
+        wanted, got = expected(keys, prefix, delimiter, after), []
+        most = rng.randint(1, 3) + len(wanted) // 6
+        for page in bucket.pages(call, Prefix=prefix, Delimiter=delimiter, MaxKeys=most, **{start: after}):
+            objects = [(it["Key"], False) for it in page.get("Contents", [])]
+            prefixes = [(it["Prefix"], True) for it in page.get("CommonPrefixes", [])]
+            assert (objects, prefixes) == (sorted(objects), sorted(prefixes))
+            assert len(objects + prefixes) == min(most, len(wanted) - len(got))
+            got += sorted(objects + prefixes)
+        assert got == wanted, (prefix, delimiter, after, most)
+
+
+def test_what_other_interfaces_make_is_listed_as_it_can_be_read(s3_cluster, bucket):
+    with s3_cluster.connect("arden", bucket.name) as session:
+        session.mkdir("empty")
+        session.mkdir("run")
+        session.put("run/reads", b"ACGT")
+        for link, target in ("latest", "run/reads"), ("dangling", "none"), ("outside", "../other/file"):
+            session.symlink(target, link)
+    sizes = [(it["Key"], it["Size"]) for it in bucket.list_objects_v2()["Contents"]]
+    assert sizes == [("latest", 4), ("run/reads", 4)]
+    assert [it["Prefix"] for it in bucket.list_objects_v2(Delimiter="/")["CommonPrefixes"]] == [
+        "empty/",
+        "run/",
+    ]
