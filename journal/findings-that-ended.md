@@ -54,6 +54,8 @@ These were in [open findings](open-findings.md). Each was fixed, ends in [`plait
 
 The store could report one sync twice, which failed its model test. [Salvage now takes the lane's turn](bugs/store/a_batch_that_is_written_again_while_it_is_salvaged_is_reported_once.md).
 
+A link that raced an append at one site could lack it. [A closer now waits for a linker](hard-links.md#a-second-reading). That page also says why the other ways in which a link's names part need file ids.
+
 A pipelined write could pass a `Session::mv` across directories or of a directory. [Every move now takes its turn](bugs/renames/an_append_stays_behind_its_sessions_rename.md).
 
 With 64 reads of pages waiting, a page could be older than one that was read before. [Pages are now read in the foreground](bugs/posix/pages_never_go_behind_another_page.md).

@@ -65,13 +65,45 @@ The obvious record, a rewrite that is void in another file, is not enough: the w
 So the rewrite and its writes name an *alias* of the file's beginning: the same time, and a session a random multiple of 2^20 higher. Puts and deletes void it like the beginning itself, and the existing rule
 that the last truncation admits its own writer picks one version. Two rewriters draw the same alias once in 2^24 times.
 
-## What is left
+## A second reading
 
-- **Python's plain `append` and `write_at` make the name a file of its own**, as a put does. They are acknowledged without a read, also at a site that can serve none, so they can neither learn the other names nor be refused.
-  Voiding them afterwards would hide the log of any job that a backup has linked. A mount could catch the others up, but until then users would see two files, and one's rewrite would destroy the other.
-- **Across sites a name can be behind until the next change.** The writer has closed before the link arrives, and neither may wait for the other. A read could catch the name up, but readers may lack the right to write.
-- Two sites that at once rename two names, or link and rename one, part them. So does Python's plain `rename`, which takes no lock.
-- Links that 0.8.0 made have no list.
+The first version of this page listed four things that could not be helped. A second reader tried to refute each.
+
+### Within a site the claim was wrong
+
+A link that raced an append lacked it in 8 of 98 tries. The linker holds its source's name shared, and a closer tested that name only for exclusive holds. So the linker could read
+before the append, and the closer look before the link. The closer now waits for any hold. Either the linker's grant has the append, or the closer finds the new name and catches it up.
+A file that fsspec had opened with `"ab"` never looked for new names, and now does after each append. `test_a_link_has_the_append_that_it_races` failed for both.
+
+### The rest needs file ids
+
+Take `a` and its link `b`. A session appends to `a`, deletes `a`, and ends. Either it reads nothing, as a plain call must at a site that gives no view, or its site has not heard of the link.
+Promise 5 says that both calls are acknowledged, so they cannot be refused, and neither record can name `b`. Later a reader who may not write reads `b`. To give it the append, somebody must join records of two paths:
+
+| Who | What it takes |
+| --- | --- |
+| The writer or the linker | They have ended. |
+| A node, or a mount that may write, copies the append later | Between the two, a cut has the append and the link, and `b` lacks it. So the wrong answer only gets shorter. And if `b` has had an append of its own, the copy sorts after that under one name and before it under the other. |
+| The reader asks the shards of all names, deleted ones too, and merges their records | This is right. But every listing, watch, follow, rename and quota must do the same, and `a`'s shard may free nothing until it has asked `b`'s. That is a file with an id, whose records lie on several shards. |
+
+Two sites that rename a name each are the same case: each tells the other's old path, and the word is on a shard that neither new name leads to.
+
+So no fix exists while a path's state follows from its own records. Python's `append` could look beside its write and mend the common case, but then a slow read would decide which files a call changes.
+It stays predictable: a plain call changes the name that it is given.
+
+### Nothing of it is silent
+
+No byte is lost in any of these cases, since each write shows under the name that it was made to. `plait conflicts` now lists them, and the status counts them. One shard can tell, since the record
+that tells a name of another lies among that name's own:
+
+| At one path | Is listed because |
+| --- | --- |
+| A write in place by path, above a link | It has reached no other name. |
+| That record, and a write or a rename from another site | One of them had not seen the other. A rename names what it saw. The others say how far their site showed each other site, which appends through open files now store too: 10 bytes at three sites. |
+
+The shard cannot see whether the other names still exist, or have been caught up since. So an entry may need nothing. `tests/test_link_conflicts.py` has each case in both orders.
+
+Links that 0.8.0 made have no list.
 
 A case that passed on 0.8.0 has another mount append to a link, and then expects `echo > OTHER_NAME` to spare that. Once the append reaches all names, only a refusal of that ordinary rewrite could meet it, and a local disk fails it too.
 `rewriting_a_file_spares_what_replaced_its_hard_link` has it with `by-mount`, and expects what a disk gives.

@@ -6,6 +6,7 @@ import fcntl
 import os
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -130,6 +131,29 @@ def test_a_busy_writer_reaches_the_links_that_another_mount_makes_meanwhile(moun
                 expected = expected + data if flags else data
             linking.result()
     assert set(stored(arden, [mine], "abcdef")) == {expected}
+
+
+@pytest.mark.parametrize("appender", ["mount", "fsspec"])
+def test_a_link_has_the_append_that_it_races(cluster, container, mount, arden, appender):
+    def append(file, delay):
+        time.sleep(delay)
+        with file:
+            file.write(b" new")
+
+    mine, other = mount(), mount()
+    fs = fsspec.filesystem("plait", config=str(cluster.config("arden")))
+    names = [(f"{number}/a", f"{number}/b") for number in range(60)]
+    with ThreadPoolExecutor() as pool:
+        for number, (a, b) in enumerate(names):
+            (mine / a).parent.mkdir()
+            (mine / a).write_text("old")
+            stored(fs.session(container), [mine], [])
+            file = (mine / a).open("ab") if appender == "mount" else fs.open(f"{container}/{a}", "ab")
+            appending = pool.submit(append, file, number / 5000)
+            os.link(other / a, other / b)
+            appending.result()
+    arden.wait_for(fs.session(container).token(), PATIENCE)
+    assert set(stored(arden, [mine, other], sum(names, ()))) == {b"old new"}
 
 
 @pytest.mark.parametrize("then", ["touch b", "rm a", "echo other > c; mv c a"])

@@ -1,6 +1,7 @@
 //! A file that is open for appending. It stays that file, whatever takes its path later.
 
 use bytes::Bytes;
+use plait_model::query::Stat;
 use plait_model::{Kind, OrderKey, Path};
 use plait_protocol::Error;
 
@@ -42,20 +43,34 @@ impl Appender {
     /// unless the rename took this append along.
     pub async fn append(&self, data: impl Into<Bytes>) -> Result<()> {
         let write = Write::ToFile { born: self.born, offset: None };
-        if self.has_file().await? {
+        if self.file().await?.is_some() {
             let pending = self.session.start(&self.path, write, data).await?;
             let key = pending.key();
             pending.await?;
             self.session.meet_renames_if_prompt(&self.path).await?;
-            if self.has_file().await? || self.session.was_carried(&self.path, self.born, key).await? {
+            if let Some(file) = self.file().await? {
+                return self.reach_links(&file).await;
+            } else if self.session.was_carried(&self.path, self.born, key).await? {
                 return Ok(());
             }
         }
         Err(Error::Stale(self.path.clone()))
     }
 
-    async fn has_file(&self) -> Result<bool> {
+    /// Gives the appends to the names that the file has got since it was opened.
+    async fn reach_links(&self, file: &Stat) -> Result<()> {
+        if !file.ties.names().is_empty() {
+            let view = self.session.view().await?;
+            let mut names = view.hard_links(&self.path, file.ties.names()).await?;
+            for name in self.session.level(&view, &mut names).await? {
+                self.session.meet_renames_if_prompt(&name).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn file(&self) -> Result<Option<Stat>> {
         let found = self.session.latest().stat_many([&self.path]).await?.pop().flatten();
-        Ok(found.is_some_and(|found| found.lineage.continues(self.born)))
+        Ok(found.filter(|found| found.lineage.continues(self.born)))
     }
 }

@@ -1,4 +1,7 @@
-//! Conflicts: a site has replaced a file, or changed it in place, without having seen another site's change.
+//! Conflicts: a site has replaced a file, or changed it in place, without having seen another site's change. Or a
+//! write has overlooked a [link](links).
+
+mod links;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,6 +11,7 @@ use plait_model::history::{Action, Reach, Step, seen};
 use plait_model::ids::SECOND;
 use plait_model::{Container, LaneId, NodeId, SiteId, Time};
 
+pub use self::links::{Role, can_be_overlooked};
 use crate::error::Result;
 use crate::history::Reader;
 use crate::key;
@@ -20,13 +24,22 @@ const MOST: usize = 16 << 10;
 
 const RECENT: Time = 60 * SECOND;
 
-/// The last change of each side in the path's latest conflict, newest first. None if it has no conflict.
-pub fn sides(walk: &mut Walk) -> Result<Vec<Step>> {
+/// The last change of each side in a path's latest conflict, newest first. None if it has no conflict.
+pub struct Sides {
+    pub steps: Vec<Step>,
+    /// Each has a version of the file. Such a conflict hides one with a link.
+    pub are_versions: bool,
+}
+
+pub fn sides(walk: &mut Walk) -> Result<Sides> {
+    let (mut search, mut with_link) = (links::Search::default(), None);
     let site_of = |step: &Step| step.position.lane.author().site;
     // For each kind of lane, the later changes that had seen less of it than all that are newer still.
     let mut later = BTreeMap::<(SiteId, bool), Vec<(Time, Step)>>::new();
     let (mut sides, mut removers) = (Vec::<Step>::new(), BTreeSet::new());
-    while let Some(Met { step, lags }) = walk.next()? {
+    while let Some(met) = walk.next()? {
+        with_link = with_link.or_else(|| search.meet(&met).filter(|[later, _]| later.key.time > walk.reach));
+        let Met { step, lags, .. } = met;
         removers.extend(step.action.removes().then_some(step.key.session));
         if step.action.removes() || matches!(step.action, Action::Attributes | Action::Mkdir) {
             continue;
@@ -41,7 +54,10 @@ pub fn sides(walk: &mut Walk) -> Result<Vec<Step>> {
             sides.extend(sides.iter().all(|it| site_of(it) != site_of(&step)).then_some(step));
         }
         // A third side counts only if the first two had not seen it.
-        if step.key.time > walk.reach && (sides.is_empty() || sides.contains(&step)) {
+        if step.key.time > walk.reach
+            && step.action != Action::Append
+            && (sides.is_empty() || sides.contains(&step))
+        {
             for (site, is_bulk) in
                 (0..=lags.len() / 4).flat_map(|site| [false, true].map(|it| (SiteId(site as u8), it)))
             {
@@ -53,7 +69,9 @@ pub fn sides(walk: &mut Walk) -> Result<Vec<Step>> {
             }
         }
     }
-    Ok(sides)
+    let are_versions = !sides.is_empty();
+    sides.extend(with_link.into_iter().flatten().filter(|_| !are_versions));
+    Ok(Sides { steps: sides, are_versions })
 }
 
 /// Moves each side on to the last append that its site added before anything else followed the conflict.
@@ -79,10 +97,11 @@ pub fn add_appends(sides: &mut [Step], mut walk: Walk) -> Result<()> {
     Ok(())
 }
 
-/// The paths that two sites have written, so that the status can count conflicts without reading all others. Those whose
+/// The paths that two sites have written, or that had a link when they were written, so that the status can count conflicts without reading all others. Those whose
 /// first write is forgotten when the second comes are found once the floor passes that.
 pub struct Contested {
-    /// Each has most of a name's hash and, in its lowest bits, the site that last wrote there.
+    /// Each has most of a name's hash and, in its lowest bits, the site that last wrote there, and whether a link or
+    /// a directory may be there.
     writers: Mutex<Vec<u32>>,
     slots: usize,
     suspects: Mutex<BTreeSet<Vec<u8>>>,
@@ -96,20 +115,27 @@ impl Contested {
         Self { writers, slots, suspects, found }
     }
 
-    pub fn arrived<'a>(&self, records: impl Iterator<Item = Arrival<'a>>) {
+    /// Each comes with whether it [can be overlooked](can_be_overlooked).
+    pub fn arrived<'a>(&self, records: impl Iterator<Item = (Arrival<'a>, bool)>) {
         let (mut writers, sites) = (self.writers.lock(), u32::from(SiteId::LIMIT));
         if writers.is_empty() {
             *writers = vec![0; self.slots];
         }
-        for Arrival { name, position, .. } in
-            records.filter(|it| !matches!(it.verb, Some(Verb::Delete | Verb::SetAttrs)))
-        {
+        for (Arrival { name, position, verb, .. }, is_link) in records {
+            if !is_link && matches!(verb, Some(Verb::Delete | Verb::SetAttrs)) {
+                continue;
+            }
             let hash = xxhash_rust::xxh3::xxh3_64(name);
-            let own = (hash >> 32) as u32 / sites * sites + u32::from(position.lane.author().site.0);
-            let last = std::mem::replace(&mut writers[hash as u32 as usize % self.slots], own);
-            if last != own && last / sites == own / sites {
+            let (tag, site) = ((hash >> 32) as u32 / (2 * sites), u32::from(position.lane.author().site.0));
+            let slot = &mut writers[hash as u32 as usize % self.slots];
+            let is_known = *slot / (2 * sites) == tag;
+            let was_link = is_known && *slot / sites % 2 == 1;
+            let has_link = is_link || (was_link && matches!(verb, Some(Verb::ToFile { .. })));
+            if (is_known && *slot % sites != site) || (was_link && !has_link && verb != Some(Verb::MovedAway))
+            {
                 self.suspect(name);
             }
+            *slot = (2 * tag + u32::from(has_link)) * sites + site;
         }
     }
 
@@ -133,7 +159,7 @@ impl Contested {
         for name in suspects {
             let cursor = &mut Cursor::name(now.table, &name)?;
             let mut walk = Walk::new(cursor, &name, now.sight, reach(&name));
-            let time = sides(&mut walk)?.first().map(|last| last.key.time);
+            let time = sides(&mut walk)?.steps.first().map(|last| last.key.time);
             if walk.is_behind {
                 self.suspect(&name);
             }

@@ -17,7 +17,7 @@ use plait_model::{
 };
 
 use crate::activity::Activity;
-use crate::conflicts::Contested;
+use crate::conflicts::{Contested, can_be_overlooked};
 use crate::error::{Error, Result};
 use crate::folders::Folders;
 use crate::history::Reader;
@@ -194,12 +194,12 @@ impl Replica {
                 let (mut row, change) =
                     (key::name(&key::unsaved(entry.container), entry.path), codec::encode(&change));
                 touches.push(&row, stamped.log, entry.end);
-                keys.push((stamped.key, Verb::of(&change)));
+                keys.push((stamped.key, Verb::of(&change), false));
                 key::push_record(&mut row, stamped.key, position);
                 record::store(&mut rows, &row, &change, &self.tuning);
             } else if let Some(stamped) = written {
                 touches.push(&key, stamped.log, entry.end);
-                keys.push((stamped.key, verb));
+                keys.push((stamped.key, verb, verb.is_some_and(|it| can_be_overlooked(it, stamped.change))));
                 voids.mark(&mut rows, &key, verb, stamped.change);
                 let position = Position { lane, log: stamped.log, end: entry.end };
                 if let Some(verb @ (Verb::ToFile { .. } | Verb::MovedAway)) = verb {
@@ -228,7 +228,7 @@ impl Replica {
         self.table.write(&rows, lane, to)?;
         self.announce_late(&late);
         let records = || {
-            let arrival = |((name, log, end), &(key, verb))| Arrival {
+            let arrival = |((name, log, end), &(key, verb, _))| Arrival {
                 name,
                 key,
                 position: Position { lane, log, end },
@@ -238,7 +238,7 @@ impl Replica {
         };
         self.summaries.arrived(records().map(|record| (record.name, record.key, record.position)));
         self.vacancies.arrived(records());
-        self.contested.arrived(records());
+        self.contested.arrived(records().zip(keys.iter().map(|&(.., is_link)| is_link)));
         let first_below =
             first_below.iter().map(|&(ref name, key, position)| Arrival { name, key, position, verb: None });
         self.folders.arrived(records(), first_below, self.tuning.folder_marks);

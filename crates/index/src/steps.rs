@@ -4,6 +4,7 @@ use plait_model::history::{Action, Step};
 use plait_model::lost::vacant;
 use plait_model::{Change, Kind, Moved, OrderKey, Piece, Time, origin, stored};
 
+use crate::conflicts::Role;
 use crate::error::Result;
 use crate::key;
 use crate::record::Sight;
@@ -13,6 +14,7 @@ pub struct Met {
     pub step: Step,
     /// See [`plait_model::history::seen`].
     pub lags: Vec<u8>,
+    pub role: Role,
 }
 
 /// Newest first: all after the reach, and then those that made what was there at that time.
@@ -67,11 +69,12 @@ impl<'a, 'b> Walk<'a, 'b> {
                 parsed.filter(|&(key, at)| self.sight.has(at) && self.last != Some(key))
                 && let Ok(change) = stored::decode(stored)
             {
+                let role = Role::of(&change, key);
                 let (bytes, action) = (Piece::total_size(change.pieces()), action_of(change));
                 self.last = Some(key);
                 self.has_ended = key.time <= self.reach && !matches!(action, Append | Write | Attributes);
                 let lags = stored::split_lags(stored).0.into();
-                met = Some(Met { step: Step { key, position, action, bytes }, lags });
+                met = Some(Met { step: Step { key, position, action, bytes }, lags, role });
             }
             self.cursor.advance()?;
             if let Some(met) = met.filter(|it| !(self.has_ended && it.step.action.removes())) {

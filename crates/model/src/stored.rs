@@ -7,6 +7,7 @@ use crate::change::Amendment;
 use crate::codec::{self, Damaged};
 use crate::history::seen::Seen;
 use crate::lost::vacant;
+use crate::ties::Relisting;
 use crate::{Change, SiteId, Time};
 
 /// No encoded change starts with it.
@@ -24,8 +25,8 @@ pub fn begin_with_lags(change: &Change, seen: &Seen, (site, time): (SiteId, Time
             | Change::EnsureDir { .. }
             | Change::Unsaved(_)
             | Change::Dismiss(_)
-            | Change::ToFile { amendment: Amendment::Append { .. } | Amendment::SetAttrs { .. }, .. }
-    );
+            | Change::ToFile { amendment: Amendment::SetAttrs { .. }, .. }
+    ) && Relisting::of(change).is_none();
     if !is_harmless && change.departure().is_none() && !seen.is_empty() {
         out.extend([LAGS, 0]);
         let start = out.len();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::compat::ties_of_version_1;
 use crate::origin::{Descent, Identity};
 use crate::query::Stat;
-use crate::{Meta, Path, Time, codec};
+use crate::{Kind, Meta, Path, Time, codec};
 
 /// In a put, all of the file's ties. It sorts early, so it stays in the put of a file whose metadata takes several records.
 const TIES: &str = "\0ties";
@@ -142,9 +142,27 @@ impl Ties {
         }
     }
 
+    pub fn of(meta: &Meta) -> Option<Self> {
+        from_text(meta.get(TIES)?, ties_of_version_1::ties)
+    }
+
     pub fn take(meta: &mut Meta) -> Self {
-        let ties = meta.get(TIES).and_then(|value| from_text(value, ties_of_version_1::ties));
-        ties.inspect(|_| _ = meta.remove(TIES)).unwrap_or_default()
+        Self::of(meta).inspect(|_| _ = meta.remove(TIES)).unwrap_or_default()
+    }
+
+    /// Whether an encoded put is that of a regular file without any. It reads no further than it must.
+    pub fn is_untied_file(put: &[u8]) -> bool {
+        type Start = (u32, Kind, Option<u16>, Option<i64>, usize);
+        let Ok(((_, Kind::File, .., entries), mut rest)) = postcard::take_from_bytes::<Start>(put) else {
+            return false;
+        };
+        for _ in 0..entries {
+            match postcard::take_from_bytes::<(&[u8], &[u8])>(rest) {
+                Ok(((name, _), more)) if name < TIES.as_bytes() => rest = more,
+                entry => return entry.is_ok_and(|((name, _), _)| name != TIES.as_bytes()),
+            }
+        }
+        true
     }
 
     /// How much of a put's metadata they are. The limit on metadata does not count that.

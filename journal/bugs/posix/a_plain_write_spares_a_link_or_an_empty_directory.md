@@ -33,4 +33,10 @@ acknowledged write, and it turns a put that works today into one that a person m
 the 3 s, but a restart still decides whether the link or its target changes. The look took the median put from 1.8 to 3.0 ms (500 of each in turns, debug builds, load average 44).
 The put loses no file's bytes: the link's target is untouched, as after `rename`. The claim stands, and the manual states it beside the plain calls.
 
-**Test.** `test_a_plain_write_spares_a_link_or_an_empty_directory` in `tests/test_known_issues.py`, expected to fail.
+**A second reader** looked for a sixth choice. The index could keep the link, store the put beside it, and have every read of the link give the put's bytes. Then the link and its
+target are two files, which is no closer to a disk. To show the put at the target, that path's shard would have to know every link that leads to it, also through linked directories and
+from sites that it has not heard. The proof holds.
+
+What could be ended was the loss and the silence. History keeps the link or the directory, `plait restore` brings it back, and `plait conflicts` and the status now list the path.
+
+**Test.** `test_a_plain_write_over_a_link_or_a_directory_is_listed_and_can_be_undone`. `test_a_plain_write_spares_a_link_or_an_empty_directory` in `tests/test_known_issues.py` is still expected to fail.

@@ -66,8 +66,8 @@ pub fn answer(now: Reader, container: &Container, query: &HistoryQuery, reach: &
         let mut walk = Walk::new(cursor, name, now.sight, reach(name));
         let (steps, rest) = match query {
             HistoryQuery::Conflicts { .. } => {
-                let mut sides = conflicts::sides(&mut walk)?;
-                if !sides.is_empty() {
+                let conflicts::Sides { steps: mut sides, are_versions } = conflicts::sides(&mut walk)?;
+                if are_versions {
                     let cursor = &mut Cursor::name(now.table, name)?;
                     conflicts::add_appends(&mut sides, Walk::new(cursor, name, now.sight, walk.reach))?;
                 }

@@ -7,6 +7,7 @@ use plait_model::history::History;
 use plait_model::{Block, Change, Container, Cut, Offset, Position, Retained, SiteId, Time};
 
 use crate::absent::Absent;
+use crate::conflicts::Role;
 use crate::ends::supersedes;
 use crate::error::Result;
 use crate::key;
@@ -34,6 +35,8 @@ pub struct Past<'a> {
     has_later_rename: bool,
     /// The site of the last record after the reach that may be in conflict, and whether another site's has followed.
     writer: (Option<SiteId>, bool),
+    /// A write by path after the reach lies above, and no removal has come since.
+    has_blind_write: bool,
 }
 
 impl<'a> Past<'a> {
@@ -55,6 +58,7 @@ impl<'a> Past<'a> {
             counts,
             writer: (None, false),
             has_later_rename: false,
+            has_blind_write: false,
         }
     }
 
@@ -67,6 +71,7 @@ impl<'a> Past<'a> {
         let reach = |container| self.history.reach.of_path(container, key::path_of(name));
         self.reach = self.container.as_ref().map_or(Time::MAX, reach);
         (self.superseded, self.is_renamed, self.writer, self.has_later_rename) = Default::default();
+        self.has_blind_write = false;
     }
 
     /// Whether the next record in the order of the table matters.
@@ -88,10 +93,7 @@ impl<'a> Past<'a> {
         if supersedes(&record.change) && !record.change.has_offset() {
             self.is_renamed = record.freight.as_ref().is_some_and(|it| !it.ranges.is_empty());
         }
-        if !matches!(record.change, Change::Delete | Change::SetAttrs { .. }) {
-            let site = position.lane.author().site;
-            self.writer = (own.map(|_| site), self.writer.0.is_some_and(|later| later != site));
-        }
+        self.note_writer(record, position.lane.author().site, own.is_some());
         let is_leased = |cut: &Cut| !record.partners.iter().chain([&position]).all(|&it| cut.contains(it));
         let is_above = own.is_some() || self.leased.is_some_and(is_leased);
         let position = if is_above { Position { end: Offset::MAX, ..position } } else { position };
@@ -101,12 +103,24 @@ impl<'a> Past<'a> {
         Ok(matters)
     }
 
+    fn note_writer(&mut self, record: &Record, site: SiteId, is_after_reach: bool) {
+        let removes = matches!(record.change, Change::Delete | Change::MovedAway(_));
+        let is_link = !removes && Role::of(&record.change, record.key).can_be_overlooked();
+        if is_link || !matches!(record.change, Change::Delete | Change::SetAttrs { .. }) {
+            let is_contested =
+                self.writer.0.is_some_and(|later| later != site) || (is_link && self.has_blind_write);
+            self.writer = (is_after_reach.then_some(site), is_contested);
+            self.has_blind_write |= is_after_reach && !is_link && record.to_file.is_none();
+        }
+        self.has_blind_write &= !removes;
+    }
+
     /// The last record counts no longer.
     pub fn skip(&mut self) {
         self.counts = false;
     }
 
-    /// Whether the last record shows that two sites have written the path.
+    /// Whether the last record shows that the path may have a conflict.
     pub fn take_contested(&mut self) -> bool {
         std::mem::take(&mut self.writer.1)
     }

@@ -87,8 +87,8 @@ impl Span {
     pub const PROMPT_RESERVATION: Self = Self::new(0, 2, true);
     /// Wanted of a name by one who makes a file there unless there is one. Its writes do not fail if it is lost.
     pub const CREATION: Self = Self::new(1, 1, true);
-    /// What a file's writer tests a name for. Any claim that may move the name is in its way.
-    pub const IN_PLACE: Self = Self::new(0, 0, false);
+    /// What a file's writer tests a name for. Any claim that may move or link the name is in its way.
+    pub const IN_PLACE: Self = Self::new(0, 0, true);
     /// Wanted of a tree by one who waits to have it alone. It is granted beside shared holds, and keeps new ones away.
     pub const INTENT: Self = Self::new(0, 0, true);
 
