@@ -69,3 +69,5 @@ Seeds 716 and 11000044 left a void write out of `plait lost`. [It is now kept, w
 In seed 8100758 the copy of one timed out, and [now says why it fails](bugs/stalls/the_copy_of_a_void_write_says_whether_its_bytes_are_out_of_reach_or_gone.md).
 
 A follower was told to start over needlessly. [Only a change to what it was shown does that now](bugs/views/a_follower_goes_on_when_a_late_delete_ends_a_truncation_that_took_nothing.md).
+
+The order of reads leaned on a margin of 0.5 s, mounts that raced for a name stalled for a second, and a new site waited 2 s for read leases. [A name is now dropped on proof](dropping-names.md).

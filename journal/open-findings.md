@@ -23,7 +23,7 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 ## Progress
 
 - A batch from before 0.10.0 stays listed as missing if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
-- After most of a site starts, changes of name wait 2 s for read leases to end, though `plait health --strict` passes sooner.
+- By reading, an older Linux can hang a mount that is killed while it drops pages, or [a name behind `/dev/fd/N`](dropping-names.md), until `umount -f`. Linux 7.3 did not for a name.
 - In overload, visibility takes [nearly twice as long](cost-of-one-seal.md) as in 0.8.0, and the hand-off's `backlog_grows` can miss that. Not traced.
 - A mount once took 100 s to end after a lazy unmount. Four more runs did not show it.
 - While a site is silent, flushes fail if no holder in reach has bytes that the cut shows, until it returns, or is retired and they are declared lost.
