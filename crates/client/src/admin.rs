@@ -117,7 +117,7 @@ impl Session {
     /// The topology that the home node holds.
     pub async fn topology(&self) -> Result<Topology> {
         match self.call(Call::Topology).await?.value {
-            Value::Topology(topology) => Ok(topology),
+            Value::Topology(topology) => Ok(*topology),
             _ => Err(unexpected()),
         }
     }

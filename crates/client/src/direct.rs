@@ -55,7 +55,13 @@ impl Direct {
         let (input, output) = tokio::io::split(self.0);
         let (mut input, mut output) = (Reader::new(input), Writer::new(output));
         let (key, container) = (SessionKey(rand::random()), Container::try_from(ANY_CONTAINER)?);
-        let hello = Request::Hello(Hello { key, container, machine: String::new(), opening: false });
+        let hello = Request::Hello(Hello {
+            key,
+            container,
+            machine: String::new(),
+            opening: false,
+            zone: Default::default(),
+        });
         let call = Request::Call { id: 0, basis: Basis::default(), call };
         let exchange = async {
             output.push(&wire::VERSION)?;

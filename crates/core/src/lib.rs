@@ -19,12 +19,15 @@ mod round;
 mod ship;
 mod state;
 mod vitals;
+mod zones;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use plait_model::topology::ZoneId;
 use plait_model::{Container, Cut, Retained};
 use plait_protocol::Now;
+use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::client::Reply;
 
 use self::access::Guard;
@@ -77,14 +80,22 @@ pub struct Node {
     cutter: Option<Cutter>,
     next_tick: Now,
     topologies: Topologies,
+    /// The topology in the last greeting.
+    greeted: TopologyStamp,
     unheard: Unheard,
 }
 
 impl Node {
-    pub fn new(mut setup: Setup, clocks: Clocks) -> Self {
+    /// The node of its site's main zone.
+    pub fn new(setup: Setup, clocks: Clocks) -> Self {
+        Self::in_zone(None, setup, clocks)
+    }
+
+    /// In a `placed` zone, every [`plait_model::NodeId`] has its site's id within that.
+    pub fn in_zone(placed: Option<ZoneId>, mut setup: Setup, clocks: Clocks) -> Self {
         let (replicas, had_data) = (std::mem::take(&mut setup.replicas), setup.disk.cut.is_some());
         let (counts, notes) = (std::mem::take(&mut setup.disk.counts), std::mem::take(&mut setup.disk.notes));
-        let mut cx = Context::new(setup, clocks);
+        let mut cx = Context::new(setup, placed, clocks);
         let (mut keepers, mut shards) = (Keepers::default(), Shards::default());
         replicas.into_iter().for_each(|shard| shards.open(&mut cx, shard));
         let mut node = Self {
@@ -108,6 +119,7 @@ impl Node {
             cutter: None,
             next_tick: clocks.now,
             topologies: Topologies::default(),
+            greeted: (0, 0),
             unheard: Unheard::new(&cx),
             cx,
         };

@@ -32,7 +32,7 @@ impl Node {
         self.set_clocks(clocks);
         let cx = &mut self.cx;
         Vitals {
-            topology: cx.topology().clone(),
+            topology: cx.cluster_topology().clone(),
             clock: self.voter.clock(cx),
             quorate: self.voter.is_quorate(cx),
             space: Some(cx.disk().space()).filter(|space| space.total > 0),

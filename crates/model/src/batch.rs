@@ -9,9 +9,12 @@
 //!
 //! The header alone says where the index is, so index records can be read without the data.
 
+mod redact;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::redact::owner;
 use crate::access::Bearer;
 use crate::codec::{self, Damaged, as_bytes, checksum};
 use crate::retained::Claim;
@@ -111,20 +114,7 @@ impl Batch {
     /// Completes a batch. `buffer` holds [`HEADER`] spare bytes and then the data.
     pub fn finish(lane: LaneId, start: Offset, mut buffer: Vec<u8>, index: &BatchIndex<'_>) -> Self {
         let index_at = buffer.len();
-        codec::encode_into(index, &mut buffer);
-        index.claims.iter().for_each(|claims| codec::encode_into(claims, &mut buffer));
-        if !index.unproven.is_empty() || index.sealed.is_some() {
-            codec::encode_into(&index.unproven, &mut buffer);
-        }
-        index.sealed.iter().for_each(|sealed| codec::encode_into(sealed, &mut buffer));
-        let has_staged = !index.staged.is_empty() || index.follows.is_some();
-        if !index.cleared.is_empty() || has_staged {
-            codec::encode_into(&index.cleared, &mut buffer);
-        }
-        if has_staged {
-            codec::encode_into(&index.staged, &mut buffer);
-        }
-        index.follows.iter().for_each(|follows| codec::encode_into(follows, &mut buffer));
+        index.encode_into(&mut buffer);
         let header = Header {
             lane,
             start,
@@ -177,9 +167,17 @@ impl Outline {
             (index.staged, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         }
         if !rest.is_empty() {
-            index.follows = Some(codec::decode(rest, "batch index")?);
+            let follows;
+            (follows, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            index.follows = Some(follows).filter(|&follows| follows > 0);
         }
-        Ok(index)
+        if !rest.is_empty() {
+            let stagers;
+            (stagers, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            index.stagers = Some(stagers);
+        }
+        // Zeros take the place of records that were [left out](Batch::without).
+        if rest.iter().all(|&byte| byte == 0) { Ok(index) } else { Err(Damaged("batch index")) }
     }
 }
 
@@ -213,9 +211,42 @@ pub struct BatchIndex<'a> {
     #[serde(skip)]
     pub staged: Vec<Block>,
     /// The author and its partner write the batch only once they have synced all before this offset, or that is sealed. So a
-    /// gap there is no torn write. This comes last, unless `sealed` says as much, and batches from before 0.10.0 lack it.
+    /// gap there is no torn write. This follows that, unless `sealed` says as much and it is last, and batches from before 0.10.0 lack it.
     #[serde(skip)]
     pub follows: Option<Offset>,
+    /// The log of each of `staged`. This comes last, and batches from before 0.11.0 lack it.
+    #[serde(skip)]
+    pub stagers: Option<Vec<LogId>>,
+}
+
+impl BatchIndex<'_> {
+    fn encode_into(&self, out: &mut Vec<u8>) {
+        let has_follows = self.follows.is_some() || self.stagers.is_some();
+        let has_staged = !self.staged.is_empty() || has_follows;
+        let has_cleared = !self.cleared.is_empty() || has_staged;
+        let has_sealed = self.sealed.is_some() || has_cleared;
+        let has_unproven = !self.unproven.is_empty() || has_sealed;
+        codec::encode_into(self, out);
+        if self.claims.is_some() || has_unproven {
+            codec::encode_into(self.claims.as_deref().unwrap_or_default(), out);
+        }
+        if has_unproven {
+            codec::encode_into(&self.unproven, out);
+        }
+        if has_sealed {
+            codec::encode_into(&self.sealed.unwrap_or(0), out);
+        }
+        if has_cleared {
+            codec::encode_into(&self.cleared, out);
+        }
+        if has_staged {
+            codec::encode_into(&self.staged, out);
+        }
+        if has_follows {
+            codec::encode_into(&self.follows.unwrap_or(0), out);
+        }
+        self.stagers.iter().for_each(|stagers| codec::encode_into(stagers, out));
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -261,13 +292,9 @@ pub struct Chunk<'a> {
 }
 
 impl<'a> Chunk<'a> {
-    /// Its session's container. A snapshot's record is in the folder that is named after that.
+    /// Its session's container.
     pub fn owner(&self) -> Option<&'a str> {
-        if self.container.starts_with('.') {
-            str::from_utf8(self.records.first()?.path.split(|&byte| byte == b'/').next()?).ok()
-        } else {
-            Some(self.container)
-        }
+        owner(self.container, self.records.first().map_or(&[], |it| it.path)).filter(|it| !it.is_empty())
     }
 }
 

@@ -1,10 +1,13 @@
 //! The sites and nodes of a cluster. Nodes pass the highest version on to each other.
 
+mod placement;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::placement::{MOST_ZONES_AT_A_SITE, Membership, MembershipState, Placement, Zone, ZoneId};
 use crate::wan::Wan;
 use crate::{LaneId, NodeId, Offset, SiteId, Time};
 
@@ -20,6 +23,7 @@ pub struct Topology {
     /// Lanes of retired sites whose rest an operator has stopped waiting for. Unlike a loss this changes no view: the
     /// logs that depend on that rest stay held back, and show if a copy of it returns.
     pub ended: BTreeSet<LaneId>,
+    pub placement: Placement,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -182,7 +186,7 @@ impl Topology {
                 return Err(format!("{name}-{number} {flaw}"));
             }
         }
-        Ok(())
+        self.check_placement_kept_by(new)
     }
 
     /// Says what is wrong with a topology on which the promises could not be kept.
@@ -220,7 +224,7 @@ impl Topology {
         } else if let Some(lane) = self.ended.iter().find(|lane| !self.is_retired(lane.author().site)) {
             Err(format!("lane {lane} cannot end, since its site is not retired"))
         } else {
-            self.check_wan()
+            self.check_wan().and_then(|()| self.check_placement())
         }
     }
 }

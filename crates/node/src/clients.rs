@@ -4,13 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use plait_core::{ConnId, Input, Taken};
+use plait_core::{ConnId, Input, Principal, Taken};
 use plait_net::frame::{Reader, Writer};
 use plait_net::tls::{DEAD, Duplex, Meeting, Stream};
 use plait_protocol::Error;
 use plait_protocol::wire::client::{Reply, Request};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::time::{sleep, timeout};
 
 use crate::crowd::Place;
@@ -31,16 +31,15 @@ const ONLY_READS: u64 = 256;
 const STUCK: Duration = Duration::from_secs(1);
 const LINGER: Duration = Duration::from_secs(2);
 
-/// It reads no request while a reply is stuck.
+/// The session's greeting decides which node of the process serves it.
 pub async fn serve(
-    shared: &Arc<Shared>,
-    conn: ConnId,
+    main: &Arc<Shared>,
+    who: Principal,
     stream: Stream,
-    (replier, mut replies): (UnboundedSender<Outgoing>, UnboundedReceiver<Outgoing>),
-    mut seat: Option<Seat>,
+    seat: Option<Seat>,
     descriptors: &Descriptors,
 ) -> io::Result<()> {
-    let mut meter = Meter::new(stream.credential().terms.expires);
+    let meter = Meter::new(stream.credential().terms.expires);
     let stream = Duplex::from(stream);
     let (mut input, mut output) = (Reader::wary(stream.clone()), Writer::new(stream.clone()));
     if let Err(reason) = version::read(&mut input, &[plait_protocol::wire::VERSION]).await? {
@@ -50,7 +49,33 @@ pub async fn serve(
         let _turn = descriptors.for_handshake().await;
         offer_local(&stream, &mut input, &mut output).await?;
     }
-    let (mut inputs, mut paused, mut waits, mut container) = (Vec::new(), false, 0, None);
+    let first = match input.next().await {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            return dismiss(input, output, Error::Invalid(error.to_string())).await;
+        }
+        request => request?,
+    };
+    let Some(first) = first else { return Ok(()) };
+    let placed = if let Request::Hello(hello) = &first { main.zones.for_session(main, hello) } else { None };
+    let (shared, (replier, replies)) = (placed.as_ref().unwrap_or(main), mpsc::unbounded_channel());
+    let conn = shared.connect(who, replier.clone());
+    let serving = converse(shared, (conn, first), (stream, input, output), (replier, replies), meter, seat);
+    let result = shared.clone().until_closed(serving).await;
+    shared.disconnect(conn);
+    result.unwrap_or(Ok(()))
+}
+
+/// It reads no request while a reply is stuck.
+async fn converse(
+    shared: &Arc<Shared>,
+    (conn, first): (ConnId, Request),
+    (stream, mut input, mut output): (Duplex, Reader<Duplex>, Writer<Duplex>),
+    (replier, mut replies): (UnboundedSender<Outgoing>, UnboundedReceiver<Outgoing>),
+    mut meter: Meter,
+    mut seat: Option<Seat>,
+) -> io::Result<()> {
+    let mut paused = shared.handle_from(conn, [Input::Request(conn, first)]);
+    let (mut inputs, mut waits, mut container) = (Vec::new(), 0, shared.container(conn));
     let (mut place, mut calls) = (Place::default(), 0u64);
     let (naps, mut caller) = (&shared.threads.naps, Caller::default());
     let mut source = Source::new(&shared.gathering, stream);

@@ -1,4 +1,4 @@
-//! Tells the node how busy it and its machine are.
+//! Tells each node of the process how busy that and its machine are, and how busy the others keep the links.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +31,7 @@ fn ticks() -> (u64, u64) {
 pub async fn meter(shared: Arc<Shared>, cores: usize) {
     let used = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     let (mut had_used, mut had_ticks, mut cpu) = (used(), ticks(), Cpu { cores, ..Cpu::default() });
+    let mut has_shared = false;
     for step in 1u64.. {
         tokio::time::sleep(PERIOD).await;
         let before = std::mem::replace(&mut had_used, used());
@@ -47,6 +48,11 @@ pub async fn meter(shared: Arc<Shared>, cores: usize) {
             }
             cpu.machine = Some(cpu.machine.map_or(machine, |old| 0.85 * old + 0.15 * machine));
         }
-        shared.handle([Input::Cpu(cpu)]);
+        let placed = shared.zones.all();
+        placed.iter().chain([&shared]).for_each(|node| node.handle([Input::Cpu(cpu)]));
+        // The last that stops must no longer count.
+        if std::mem::replace(&mut has_shared, !placed.is_empty()) {
+            shared.zones.share_links(&shared);
+        }
     }
 }

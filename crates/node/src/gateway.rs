@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use plait_net::frame::Writer;
-use plait_protocol::wire::{self, Opening};
+use plait_protocol::wire::{self, Opening, ZoneRoute};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, copy_bidirectional_with_sizes};
 use tokio::time::{sleep, timeout};
 
@@ -20,10 +20,15 @@ const FIRST_SILENCE: Duration = Duration::from_secs(5);
 const BUFFERS: (usize, usize) = (64 << 10, 16);
 
 /// Starts a connection to another node.
-pub fn open<W: AsyncWrite + Unpin>(sink: W, version: u32, opening: Opening) -> io::Result<Writer<W>> {
+pub fn open<W: AsyncWrite + Unpin>(
+    sink: W,
+    version: u32,
+    zone: Option<ZoneRoute>,
+    opening: Opening,
+) -> io::Result<Writer<W>> {
     let mut output = Writer::new(sink);
     output.push(&version)?;
-    output.push(&opening)?;
+    zone.map(Opening::Zone).into_iter().chain([opening]).try_for_each(|it| output.push(&it))?;
     Ok(output)
 }
 
@@ -31,6 +36,7 @@ pub fn open<W: AsyncWrite + Unpin>(sink: W, version: u32, opening: Opening) -> i
 pub async fn pass_on(
     router: &Router,
     version: u32,
+    zone: Option<ZoneRoute>,
     route: wire::Route,
     mut incoming: impl AsyncRead + AsyncWrite + Unpin,
 ) -> io::Result<()> {
@@ -38,7 +44,7 @@ pub async fn pass_on(
     let hops_left = route.hops_left.checked_sub(1).filter(|_| crosses && router.is_gateway());
     let hops_left = hops_left.ok_or_else(|| io::Error::other("this node is not a gateway on that route"))?;
     let mut onward = router.connect(router.hops(route.to, hops_left)).await?;
-    open(&mut onward, version, Opening::Routed(wire::Route { hops_left, ..route }))?.flush().await?;
+    open(&mut onward, version, zone, Opening::Routed(wire::Route { hops_left, ..route }))?.flush().await?;
     copy_bidirectional_with_sizes(&mut incoming, &mut onward, BUFFERS.0, BUFFERS.1).await.map(drop)
 }
 

@@ -12,10 +12,10 @@ use plait_model::NodeId;
 use plait_net::frame::Reader;
 use plait_net::tls::{Acceptor, Identity, Peer, Stream, is_rejection};
 use plait_protocol::wire::patcher::{Frame, Patcher};
-use plait_protocol::wire::{self, Opening, lasting, peer::Message};
+use plait_protocol::wire::{self, Opening, ZoneRoute, lasting, peer::Message};
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
 use crate::descriptors::Descriptors;
@@ -119,12 +119,8 @@ async fn serve(
         Peer::Node(node) => serve_node(&shared, node, stream, seat).await,
         Peer::Client { principal, admin } => {
             let (credential, address) = (stream.credential().clone(), from.to_string());
-            let (replier, replies) = mpsc::unbounded_channel();
-            let conn =
-                shared.connect(Principal { name: principal, admin, credential, address }, replier.clone());
-            let result = clients::serve(&shared, conn, stream, (replier, replies), seat, &descriptors).await;
-            shared.disconnect(conn);
-            result
+            let who = Principal { name: principal, admin, credential, address };
+            clients::serve(&shared, who, stream, seat, &descriptors).await
         }
     }
 }
@@ -154,20 +150,23 @@ pub async fn serve_node(
         drop(topologies.wait_for(|topology| topology.is_removed(node)).await);
         Ok(())
     };
-    let opening = input.next().await?;
+    let (zone, opening) = match input.next().await? {
+        Some(Opening::Zone(route)) => (Some(route), input.next().await?),
+        opening => (None, opening),
+    };
     let seat = seat.filter(|_| matches!(opening, Some(Opening::Direct)));
     match opening {
-        Some(Opening::Direct) => take_messages(shared, node, version, input, seat).await,
+        Some(Opening::Direct) => receive(shared, (node, zone), version, input, seat).await,
         Some(Opening::Routed(route)) if route.to == shared.router.me => tokio::select! {
             biased;
             ended = removal, if route.from != node => ended,
-            ended = take_messages(shared, route.from, version, input, None) => ended,
+            ended = receive(shared, (route.from, zone), version, input, None) => ended,
             error = gateway::beat(back) => Err(error),
         },
         Some(Opening::Routed(route)) => tokio::select! {
             biased;
             ended = removal, if route.from != node => ended,
-            ended = gateway::pass_on(&shared.router, version, route, tokio::io::join(input.into_rest(), back)) => ended,
+            ended = gateway::pass_on(&shared.router, version, zone, route, tokio::io::join(input.into_rest(), back)) => ended,
         },
         Some(Opening::Spare) => {
             drop((input, back));
@@ -176,11 +175,49 @@ pub async fn serve_node(
         }
         Some(Opening::Side) => {
             drop((input, back));
-            shared.threads.spawn_as(Kind::Helper, sides::help(shared.clone(), node, stream).map(drop));
+            if let Some((shared, node)) =
+                addressee(shared, node, zone).await.filter(|_| node.site == shared.me.site)
+            {
+                let helping = shared.clone().until_closed(sides::help(shared.clone(), node, stream));
+                shared.threads.spawn_as(Kind::Helper, helping.map(drop));
+            }
             Ok(())
         }
-        None => Ok(()),
+        Some(Opening::Zone(_)) | None => Ok(()),
     }
+}
+
+/// The node of this process that a connection is for, and the sender's id in its zone.
+async fn addressee(
+    main: &Arc<Shared>,
+    from: NodeId,
+    zone: Option<ZoneRoute>,
+) -> Option<(Arc<Shared>, NodeId)> {
+    let Some(route) = zone else { return Some((main.clone(), from)) };
+    Some((main.zones.for_peer(main, from, route).await?, NodeId { site: route.from, ..from }))
+}
+
+async fn receive(
+    main: &Arc<Shared>,
+    (from, zone): (NodeId, Option<ZoneRoute>),
+    version: u32,
+    mut input: Reader<impl AsyncRead + Unpin>,
+    seat: Option<Seat>,
+) -> io::Result<()> {
+    let show_main = |frame: &Frame| {
+        if let (Some(_), message @ (Message::Topology(_) | Message::Introduction(_))) =
+            (zone, frame.outline())
+        {
+            main.handle([Input::Peer(from, message.clone())]);
+        }
+    };
+    // The greeting may be the first that this process hears of the zone, or of the sender's part in it.
+    if zone.is_some() && version != lasting::VERSION {
+        input.next().await?.inspect(show_main);
+    }
+    let Some((shared, from)) = addressee(main, from, zone).await else { return Ok(()) };
+    let taking = take_messages(&shared, from, version, input, show_main, seat);
+    shared.clone().until_closed(taking).await.unwrap_or(Ok(()))
 }
 
 async fn take_messages(
@@ -188,6 +225,7 @@ async fn take_messages(
     node: NodeId,
     version: u32,
     mut input: Reader<impl AsyncRead + Unpin>,
+    look_at: impl Fn(&Frame),
     mut seat: Option<Seat>,
 ) -> io::Result<()> {
     if version == lasting::VERSION {
@@ -212,6 +250,7 @@ async fn take_messages(
         while let Some(frame) = input.buffered()? {
             frames.push(frame);
         }
+        frames.iter().for_each(&look_at);
         shared.handle_frames(node, &mut patcher, frames.drain(..));
     }
     Ok(())

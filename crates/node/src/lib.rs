@@ -14,6 +14,7 @@ mod metrics;
 mod naps;
 mod outbound;
 mod outreach;
+mod process;
 mod replicas;
 mod router;
 mod shared;
@@ -27,26 +28,23 @@ mod timer;
 pub mod upgrade;
 mod version;
 mod vigil;
+mod zones;
 
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
 use futures::StreamExt;
-use plait_core::{Input, Setup};
 use plait_net::config::NodeConfig;
 use plait_net::tls;
-use plait_store::{Options, Store};
+use plait_store::Options;
 use rustix::process::Signal;
 use signal_hook_tokio::Signals;
 
 use crate::audit::AuditLog;
 use crate::descriptors::Descriptors;
-use crate::shared::Shared;
+use crate::process::Process;
+use crate::router::Router;
 use crate::threads::Threads;
-
-const RETENTION: Duration = Duration::from_secs(600);
-const REPAIR_AFTER: Duration = Duration::from_secs(30);
 
 /// Runs a node until it is told to stop or can no longer serve.
 pub fn run(config: NodeConfig) -> anyhow::Result<()> {
@@ -73,33 +71,20 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     let (descriptors, usual) = (Descriptors::of_process(), Options::default());
     let open_files = usual.open_files.min(descriptors.for_store());
     let options = Options { space_limit: config.space_limit, open_files, ..usual };
-    // The store reports from its own threads, which wait here until the node exists.
-    let (introduce, introduction) = mpsc::sync_channel::<Arc<Shared>>(1);
-    let introduction = parking_lot::Mutex::new(introduction);
-    let node = std::sync::LazyLock::new(move || introduction.lock().recv().ok());
-    let report = move |outcome| {
-        metrics::COUNTERS.count_disk(&outcome);
-        if let Some(node) = &*node {
-            node.handle([Input::Disk(outcome)]);
-        }
-    };
-    let (store, disk) = Store::open(&config.data, &upgrade::owner(&config), options, report)?;
-    let index_dir = config.data.join("index");
-    let setup = Setup {
-        me: config.id,
-        topology: config.topology.clone(),
-        disk,
-        replicas: replicas::found_in(&index_dir),
-        seed: rand::random(),
-        repair_after: config.repair_after.unwrap_or(REPAIR_AFTER),
-        retention: config.retention.unwrap_or(RETENTION),
-        history: config.history,
-    };
     let audit_limit = config.audit_limit.unwrap_or(audit::default_limit(config.space_limit));
-    let audit = AuditLog::open(&config.audit, audit_limit, config.topology.node_name(config.id))?;
-    let (shared, mut halted) =
-        Shared::new(setup, store, index_dir, threads, (lookups, lookup_threads()), audit, &config);
-    introduce.send(shared.clone())?;
+    let (halt, mut halted) = tokio::sync::mpsc::unbounded_channel();
+    let process = Process {
+        config: config.clone(),
+        router: Arc::new(Router::new(&config)),
+        threads: Arc::new(threads),
+        main_runtime: tokio::runtime::Handle::current(),
+        lookups: (lookups, lookup_threads()),
+        audit: AuditLog::open(&config.audit, audit_limit, config.topology.node_name(config.id))?,
+        store: options,
+        halt,
+    };
+    let shared = process.start_main()?;
+    zones::follow(process, shared.clone())?;
     keys::follow(config.key_file.clone(), config.identity.clone(), shared.clone())?;
     standstill::watch(shared.clone())?;
     let listener = tls::listen(config.bind).with_context(|| format!("cannot listen on {}", config.bind))?;
@@ -107,11 +92,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     tracing::info!(node, address = %config.bind, version, "serving");
     tokio::spawn(inbound::accept(shared.clone(), listener, config.identity.clone(), descriptors));
     tokio::spawn(outreach::keep_spares_open(shared.clone()));
-    tokio::spawn(timer::keep_time(shared.clone()));
     tokio::spawn(cpu::meter(shared.clone(), cores()));
-    if config.space_limit.is_some() {
-        tokio::spawn(replicas::count_space(shared.clone()));
-    }
     tokio::spawn(systemd::report(shared.clone()));
     let result = tokio::select! {
         reason = halted.recv() => Err(anyhow!(reason.unwrap_or_default())),
@@ -120,6 +101,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     tracing::info!("stopping");
     systemd::tell(sd_notify::NotifyState::Stopping);
     shared.stop();
+    shared.zones.all().iter().for_each(|node| node.stop());
     shared.audit.drain();
     result
 }

@@ -6,17 +6,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use plait_model::{NodeId, Topology};
+use plait_model::topology::ZoneId;
+use plait_model::{NodeId, SiteId, Topology};
 use plait_net::frame::Writer;
 use plait_net::tls;
 use plait_protocol::wire::patcher::Patcher;
 use plait_protocol::wire::peer::{Channel, Message};
 use plait_protocol::wire::tails::Tails;
-use plait_protocol::wire::{self, Opening, Route, lasting};
+use plait_protocol::wire::{self, Opening, Route, ZoneRoute, lasting};
 use prometheus_client::metrics::counter::Counter;
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWrite};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use crate::gateway;
@@ -45,7 +46,20 @@ impl Way {
     }
 }
 
+/// What a node's links have in common.
+struct Sender {
+    router: Arc<Router>,
+    zone: ZoneId,
+    /// This site's id in the zone.
+    site: SiteId,
+    topology: Arc<Topology>,
+    /// See [`plait_core::Node::new_greeting`].
+    greeting: watch::Sender<Option<Message>>,
+}
+
 struct Link {
+    /// With the cluster's id of its site.
+    to: NodeId,
     way: Way,
     messages: mpsc::UnboundedSender<Message>,
     queued: Arc<AtomicUsize>,
@@ -53,13 +67,18 @@ struct Link {
 
 impl Link {
     /// Once dropped, it ends when it has sent what is queued.
-    fn open(router: &Arc<Router>, threads: &Threads, to: NodeId, channel: Channel) -> Self {
+    fn open(sender: &Sender, threads: &Threads, to: NodeId, channel: Channel) -> Self {
+        let &Sender { ref router, zone, site, ref topology, ref greeting } = sender;
+        let route = zone.is_placed().then_some(ZoneRoute { zone, from: site, to: to.site });
+        // No site has that id, so there is no way to it.
+        let to = NodeId { site: topology.site_behind(zone, to.site).unwrap_or(SiteId(SiteId::LIMIT)), ..to };
         let ((messages, receiver), queued) = (mpsc::unbounded_channel(), Arc::new(AtomicUsize::new(0)));
         let (way, sent) =
             (Way::to(to, router), (to.site != router.me.site).then(|| COUNTERS.wan_bytes(to.site)));
-        let queue = Queue { receiver, queued: queued.clone(), sent };
+        let queue =
+            Queue { receiver, queued: queued.clone(), sent, zone: route, greeting: greeting.subscribe() };
         threads.spawn_link(to, channel, deliver(router.clone(), to, way.hops.clone(), queue));
-        Self { way, messages, queued }
+        Self { to, way, messages, queued }
     }
 
     fn send(&self, message: Message) {
@@ -71,18 +90,23 @@ impl Link {
 }
 
 pub struct Peers {
-    router: Arc<Router>,
+    sender: Sender,
     links: FxHashMap<(NodeId, Channel), Link>,
 }
 
 impl Peers {
-    pub fn new(router: Arc<Router>) -> Self {
-        Self { router, links: FxHashMap::default() }
+    pub fn new(router: Arc<Router>, zone: ZoneId, site: SiteId) -> Self {
+        let (topology, greeting, links) = Default::default();
+        Self { sender: Sender { router, zone, site, topology, greeting }, links }
+    }
+
+    pub fn set_greeting(&mut self, greeting: Message) {
+        self.sender.greeting.send_replace(Some(greeting));
     }
 
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
-        self.router.topology.send_replace(topology);
-        self.links.retain(|&(node, _), link| link.way == Way::to(node, &self.router));
+        self.sender.topology = topology;
+        self.links.retain(|_, link| link.way == Way::to(link.to, &self.sender.router));
     }
 
     fn is_crowded(&self, to: NodeId) -> bool {
@@ -98,7 +122,7 @@ impl Peers {
         if channel == Channel::Bulk && matches!(message, Message::Fetched { .. }) && self.is_crowded(to) {
             return;
         }
-        let open = || Link::open(&self.router, threads, to, channel);
+        let open = || Link::open(&self.sender, threads, to, channel);
         // After a machine's reset, the link may lead to its dead process for longer than the new one waits for this.
         if let Message::Tails(answer @ Tails::Copied { .. }) = &message {
             open().send(Message::Tails(answer.clone()));
@@ -112,6 +136,8 @@ struct Queue {
     queued: Arc<AtomicUsize>,
     /// Counts the bytes of a link to another site.
     sent: Option<Counter>,
+    zone: Option<ZoneRoute>,
+    greeting: watch::Receiver<Option<Message>>,
 }
 
 impl Queue {
@@ -122,6 +148,11 @@ impl Queue {
 
     async fn next(&mut self) -> Option<Message> {
         self.receiver.recv().await.map(|message| self.taken(message))
+    }
+
+    /// The greeting, unless the connection has carried it.
+    fn new_greeting(&mut self) -> Option<Message> {
+        self.greeting.has_changed().unwrap_or(true).then(|| self.greeting.borrow_and_update().clone())?
     }
 
     fn ready(&mut self) -> Option<Message> {
@@ -161,7 +192,7 @@ async fn carry(stream: tls::Stream, opening: Opening, first: Message, queue: &mu
     };
     tokio::select! {
         biased;
-        sent = send_all(gateway::open(output, version, opening)?, first, queue) => sent,
+        sent = send_all(gateway::open(output, version, queue.zone, opening)?, first, queue) => sent,
         error = ended => Err(error),
     }
 }
@@ -172,11 +203,17 @@ async fn send_all(
     queue: &mut Queue,
 ) -> io::Result<()> {
     let (mut next, mut patcher) = (Some(first), Patcher::default());
+    queue.greeting.mark_changed();
     while next.is_some() {
         while let Some(message) = next {
             let pushed = match message {
                 Message::Lasting(message) => output.push(&message),
-                message => patcher.send(message, |frame| output.push(frame)),
+                message => {
+                    if let Some(greeting) = queue.new_greeting() {
+                        patcher.send(greeting, |frame| output.push(frame))?;
+                    }
+                    patcher.send(message, |frame| output.push(frame))
+                }
             };
             if let Err(error) = pushed {
                 tracing::warn!(%error, "dropped a message");

@@ -5,26 +5,30 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
 use plait_core::{Clocks, ConnId, Input, Node, Output, Principal, Setup, Vitals};
+use plait_model::access::Policy;
 use plait_model::disk::Job;
+use plait_model::topology::ZoneId;
 use plait_model::{Container, NodeId, ShardId};
-use plait_net::config::NodeConfig;
 use plait_net::tls::Identity;
 use plait_protocol::Now;
 use plait_protocol::wire::client::Reply;
 use plait_protocol::wire::patcher::{Frame, Patcher};
+use plait_protocol::wire::wan::Demands;
 use plait_store::Store;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 
 use crate::audit::AuditLog;
 use crate::gathering::Gathering;
 use crate::lookups::Turns;
 use crate::outbound::Peers;
+use crate::process::Process;
 use crate::replicas::{Lookup, Replicas, Slot, Submitted};
 use crate::router::Router;
 use crate::shortcut::{AtHand, Shortcuts};
 use crate::threads::Threads;
+use crate::zones::Zones;
 
 /// A reply, and the bytes of the node's memory for reads that it holds until it is sent.
 pub type Outgoing = (Reply, usize);
@@ -46,10 +50,11 @@ struct Core {
 }
 
 /// Work that is done outside the lock, and may give an input at once.
-#[expect(clippy::large_enum_variant, reason = "replies are the usual errand")]
 enum Errand {
     Read(Job),
     Lookup(Lookup),
+    /// The main node has a new topology or policy.
+    InformZones,
     /// The end of a call, whose order does not matter. Waking its connection may take a system call.
     Reply(mpsc::UnboundedSender<Outgoing>, Outgoing),
 }
@@ -64,12 +69,18 @@ pub struct Outlook {
 pub struct Shared {
     /// Not `parking_lot`'s, whose waiters yield: on one core each then loses a whole time slice.
     core: Mutex<Core>,
+    /// The default one for the main node, also at a small site.
+    pub zone: ZoneId,
+    /// With its site's id in that zone.
+    pub me: NodeId,
+    pub zones: Zones,
+    closed: watch::Sender<bool>,
     pub router: Arc<Router>,
     pub store: Store,
     pub audit: AuditLog,
     identity: Identity,
     shortcuts: Shortcuts,
-    pub threads: Threads,
+    pub threads: Arc<Threads>,
     /// Runs the index look-ups that are not quick. Its threads give way to all others, so they never take the lock.
     lookups: Handle,
     turns: Turns<Lookup>,
@@ -86,46 +97,45 @@ fn clocks(epoch: Instant) -> Clocks {
 }
 
 impl Shared {
-    /// The receiver gets the reason if the node has to stop.
+    /// Without a `placed` zone, it is the node of the main one.
     pub fn new(
+        process: &Process,
+        placed: Option<ZoneId>,
         setup: Setup,
         store: Store,
         index_dir: PathBuf,
-        threads: Threads,
-        (lookups, lookup_threads): (Handle, usize),
-        audit: AuditLog,
-        config: &NodeConfig,
-    ) -> (Arc<Self>, mpsc::UnboundedReceiver<String>) {
-        let (epoch, (halt, halted)) = (Instant::now(), mpsc::unbounded_channel());
-        let router = Arc::new(Router::new(config));
+    ) -> Arc<Self> {
+        let Process { config, router, threads, lookups: (lookups, lookup_threads), audit, halt, .. } =
+            process;
+        let (epoch, me, zone) = (Instant::now(), setup.me, placed.unwrap_or_default());
         let core = Core {
-            node: Node::new(setup, clocks(epoch)),
-            peers: Peers::new(router.clone()),
+            node: Node::in_zone(placed, setup, clocks(epoch)),
+            peers: Peers::new(router.clone(), zone, me.site),
             replicas: Replicas::new(index_dir),
             clients: FxHashMap::default(),
             last_conn: 0,
             alarm: Now::ZERO,
             stopped: false,
         };
-        let (core, due) = (Mutex::new(core), Notify::new());
-        (
-            Arc::new(Self {
-                core,
-                router,
-                store,
-                audit,
-                identity: config.identity.clone(),
-                shortcuts: Shortcuts::default(),
-                threads,
-                lookups,
-                turns: Turns::new(lookup_threads),
-                gathering: Gathering::default(),
-                epoch,
-                due,
-                halt,
-            }),
-            halted,
-        )
+        Arc::new(Self {
+            core: Mutex::new(core),
+            zone,
+            me,
+            zones: Zones::default(),
+            closed: watch::Sender::new(false),
+            router: router.clone(),
+            store,
+            audit: audit.clone(),
+            identity: config.identity.clone(),
+            shortcuts: Shortcuts::default(),
+            threads: threads.clone(),
+            lookups: lookups.clone(),
+            turns: Turns::new(*lookup_threads),
+            gathering: Gathering::default(),
+            epoch,
+            due: Notify::new(),
+            halt: halt.clone(),
+        })
     }
 
     fn core(&self) -> MutexGuard<'_, Core> {
@@ -167,6 +177,23 @@ impl Shared {
 
     pub fn vitals(self: &Arc<Self>) -> Vitals {
         self.step(|core, clocks| core.node.vitals(clocks))
+    }
+
+    /// That of the main node.
+    pub fn policy(&self) -> Arc<Policy> {
+        self.identity.policy()
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.core().node.published().is_some()
+    }
+
+    pub fn link_demands(&self) -> Demands {
+        self.core().node.link_demands()
+    }
+
+    pub fn share_links(&self, others: &[&Demands]) {
+        self.core().node.share_links(others);
     }
 
     pub fn at_hand(&self) -> Option<AtHand<'_>> {
@@ -228,6 +255,27 @@ impl Shared {
         threads.into_iter().for_each(|thread| drop(thread.join()));
     }
 
+    pub fn has_stopped(&self) -> bool {
+        self.core().stopped
+    }
+
+    /// Stops it, ends its tasks and connections, and lets go of its directory.
+    pub fn close(&self) {
+        self.stop();
+        self.closed.send_replace(true);
+        self.store.close();
+    }
+
+    /// `None` if the node is closed first.
+    pub async fn until_closed<T>(self: Arc<Self>, task: impl Future<Output = T>) -> Option<T> {
+        let mut closed = self.closed.subscribe();
+        tokio::select! {
+            biased;
+            outcome = task => Some(outcome),
+            _ = closed.wait_for(|&it| it), if self.zone.is_placed() => None,
+        }
+    }
+
     fn step<T>(self: &Arc<Self>, act: impl FnOnce(&mut Core, Clocks) -> T) -> T {
         let (result, mut errands) = self.locked(act);
         while !errands.is_empty() {
@@ -248,6 +296,10 @@ impl Shared {
                 self.look_up(self.turns.add(lookup.container(), lookup));
                 None
             }),
+            Errand::InformZones => {
+                self.zones.inform(self);
+                None
+            }
             Errand::Reply(replies, reply) => {
                 drop(replies.send(reply));
                 None
@@ -289,6 +341,9 @@ impl Shared {
     /// Returns the outcomes of the jobs that were done on the spot.
     fn route(self: &Arc<Self>, core: &mut Core, errands: &mut Vec<Errand>) -> Vec<Input> {
         let (mut done, mut ends) = (Vec::new(), Vec::new());
+        if let Some(greeting) = core.node.new_greeting() {
+            core.peers.set_greeting(greeting);
+        }
         for output in core.node.outputs() {
             match output {
                 _ if core.stopped => {}
@@ -306,8 +361,17 @@ impl Shared {
                     Submitted::Done(input) => done.push(input),
                     Submitted::Returned(lookup) => errands.push(Errand::Lookup(lookup)),
                 },
-                Output::Topology(topology) => core.peers.set_topology(topology),
-                Output::Policy(policy) => self.identity.enforce(policy),
+                Output::Topology(topology) if self.zone.is_placed() => core.peers.set_topology(topology),
+                Output::Policy(_) if self.zone.is_placed() => {}
+                Output::Topology(topology) => {
+                    self.router.topology.send_replace(topology.clone());
+                    core.peers.set_topology(topology);
+                    errands.push(Errand::InformZones);
+                }
+                Output::Policy(policy) => {
+                    self.identity.enforce(policy);
+                    errands.push(Errand::InformZones);
+                }
                 Output::Audit(audit) => self.audit.record(audit),
                 Output::Halt(reason) => {
                     core.stopped = true;

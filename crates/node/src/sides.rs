@@ -11,10 +11,11 @@ use std::time::{Duration, Instant};
 
 use plait_core::{Input, Shortcut, Taken, Unfinished};
 use plait_model::NodeId;
+use plait_model::topology::ZoneId;
 use plait_net::frame::{Reader, Writer};
 use plait_net::tls::Stream;
-use plait_protocol::wire::Opening;
 use plait_protocol::wire::side::{Favour, Help};
+use plait_protocol::wire::{Opening, ZoneRoute};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
@@ -49,7 +50,7 @@ enum Side {
 
 thread_local! {
     /// A runtime has one thread, so a link's task stays with its entry.
-    static SIDES: RefCell<FxHashMap<NodeId, Side>> = RefCell::default();
+    static SIDES: RefCell<FxHashMap<(ZoneId, NodeId), Side>> = RefCell::default();
 }
 
 /// Passes what a shortcut left to a side link, or else gives it back.
@@ -62,7 +63,7 @@ pub fn offer(
     let Input::Unfinished(read) = input else { return Some(input) };
     let Some((node, favour)) = shortcut.favour(&read) else { return Some(Input::Unfinished(read)) };
     SIDES.with_borrow_mut(|sides| {
-        let side = sides.entry(node).or_insert_with(|| Side::Closed(0, Instant::now()));
+        let side = sides.entry((shared.zone, node)).or_insert_with(|| Side::Closed(0, Instant::now()));
         match side {
             Side::Open(queue) => {
                 if let Ok(room) = queue.try_reserve() {
@@ -86,7 +87,7 @@ async fn run(shared: Arc<Shared>, node: NodeId) {
     let ((sender, mut queue), mut asked) = (mpsc::channel(WINDOW), VecDeque::new());
     let carrying = async {
         let stream = timeout(PERIOD, open(&shared, node)).await??;
-        SIDES.with_borrow_mut(|sides| sides.insert(node, Side::Open(sender)));
+        SIDES.with_borrow_mut(|sides| sides.insert((shared.zone, node), Side::Open(sender)));
         carry(&shared, stream, &mut queue, &mut asked).await
     };
     if let Err(error) = carrying.await {
@@ -96,12 +97,15 @@ async fn run(shared: Arc<Shared>, node: NodeId) {
     let left = asked.into_iter().chain(std::iter::from_fn(|| Some(queue.try_recv().ok()?.1)));
     shared.handle(left.map(|waiting| Input::Unfinished(waiting.read)));
     sleep(PERIOD).await;
-    SIDES.with_borrow_mut(|sides| sides.remove(&node));
+    SIDES.with_borrow_mut(|sides| sides.remove(&(shared.zone, node)));
 }
 
 async fn open(shared: &Shared, node: NodeId) -> io::Result<Stream> {
-    let mut stream = shared.router.connect(shared.router.hops(node, 0)).await?;
-    gateway::open(&mut stream, plait_protocol::wire::VERSION, Opening::Side)?.flush().await?;
+    let zone =
+        shared.zone.is_placed().then_some(ZoneRoute { zone: shared.zone, from: node.site, to: node.site });
+    let hops = shared.router.hops(NodeId { site: shared.router.me.site, ..node }, 0);
+    let mut stream = shared.router.connect(hops).await?;
+    gateway::open(&mut stream, plait_protocol::wire::VERSION, zone, Opening::Side)?.flush().await?;
     Reader::new(&mut stream).next::<Help>().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
     Ok(stream)
 }

@@ -76,6 +76,9 @@ pub enum Error {
     /// A node's word that waiting will not help. Callers get it as [`Error::Unavailable`], at once.
     #[error("unavailable: {0}")]
     NeedsOperator(String),
+    /// A session has named a zone that is only at these other sites.
+    #[error("that is kept only at {0}")]
+    Elsewhere(String),
 }
 
 impl Error {

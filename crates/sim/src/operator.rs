@@ -154,7 +154,13 @@ impl Sim {
     pub async fn call_as(&self, admin: Principal, node: NodeId, call: Call) -> bool {
         let Ok((conn, replies)) = self.world().dial(node, node, admin) else { return false };
         let (key, container) = (SessionKey(self.random(0..=u64::MAX)), users::container());
-        let hello = Request::Hello(Hello { key, container, machine: String::new(), opening: false });
+        let hello = Request::Hello(Hello {
+            zone: Default::default(),
+            key,
+            container,
+            machine: String::new(),
+            opening: false,
+        });
         let call = Request::Call { id: 0, basis: Basis::default(), call };
         [hello, call].into_iter().for_each(|request| self.world().request(conn, request));
         let confirmed = replies.any(|reply| ready(matches!(reply, Reply::Done { result: Ok(_), .. })));

@@ -70,7 +70,7 @@ impl Disk {
         report: Report,
     ) -> Self {
         Self {
-            space: Space::new(options.space_limit, lanes.iter().map(Lane::stored_bytes).sum()),
+            space: Space::new(&options, lanes.iter().map(Lane::stored_bytes).sum()),
             cached: Cached::default(),
             calls: Calls::default(),
             cut: Mutex::default(),

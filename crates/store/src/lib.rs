@@ -43,7 +43,9 @@ use plait_model::disk::{Job, Outcome, Recovered};
 use plait_model::{LaneId, Offset};
 
 use crate::{ballast::Ballast, directory::Directory, disk::Disk, register::Registers};
-pub use crate::{compat::earlier::Earlier, error::Error, identity::Owner, options::Options};
+pub use crate::{
+    compat::earlier::Earlier, error::Error, identity::Owner, options::Options, space::SpaceUsed,
+};
 
 /// Dropping a store finishes its queued jobs and waits for its threads, so do not drop it while
 /// holding a lock that `report` takes.
@@ -145,6 +147,11 @@ impl Store {
     /// Something else in the data directory could not be synced.
     pub fn take_out_of_service(&self, reason: String) {
         self.disk.take_out_of_service(reason);
+    }
+
+    /// Does what dropping it does. It carries out no later job.
+    pub fn close(&self) {
+        self.disk.close();
     }
 
     /// The bytes of a held range, if they are in memory.

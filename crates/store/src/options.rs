@@ -1,8 +1,8 @@
 //! A store's settings.
 
-use std::{io, path::Path, time::Duration};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
-use crate::space::{self, Space};
+use crate::space::{self, SpaceUsed};
 
 /// Freeing data takes room for a copy of one segment, which even a full disk must have in reserve.
 const LEAST_SEGMENTS: u64 = 64;
@@ -12,6 +12,8 @@ const SMALLEST_SEGMENT: u64 = 256 << 10;
 pub struct Options {
     /// Acts as the disk's size, for lane data and the index.
     pub space_limit: Option<u64>,
+    /// Stores that have the same keep within the limit together.
+    pub space_used: Arc<SpaceUsed>,
     /// How fast the background scrub reads. Zero turns it off.
     pub scrub_bytes_per_s: u64,
     /// The rest between two passes of the scrub.
@@ -27,7 +29,7 @@ pub struct Options {
 impl Options {
     /// With smaller segments, if the disk under `dir` is small.
     pub(crate) fn fitted_to(self, dir: &Path) -> io::Result<Self> {
-        let (_, total) = Space::new(self.space_limit, 0).within_limit(space::shown(dir)?);
+        let total = space::shown(dir)?.1.min(self.space_limit.unwrap_or(u64::MAX));
         Ok(Self {
             segment_bytes: self.segment_bytes.min(SMALLEST_SEGMENT.max(total / LEAST_SEGMENTS)),
             ..self
@@ -40,6 +42,7 @@ impl Default for Options {
         let memory = rustix::system::sysinfo();
         Self {
             space_limit: None,
+            space_used: Arc::default(),
             scrub_bytes_per_s: 4 << 20,
             scrub_pause: Duration::from_secs(30),
             segment_bytes: 64 << 20,

@@ -69,7 +69,7 @@ impl Stored for Policy {
 }
 
 impl Stored for Topology {
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
         compat::topology::read(split_record(slot)?.0)

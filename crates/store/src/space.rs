@@ -1,52 +1,73 @@
 //! Counts lane data and the index against the space limit.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{io, path::Path};
+use std::{io, path::Path, sync::Arc};
 
-use crate::error::Fault;
+use crate::{Options, error::Fault};
 
 /// Free bytes that a fast disk takes in about a second.
 pub const NEARLY_FULL: u64 = 1 << 30;
 
-pub struct Space {
-    limit: u64,
-    used: AtomicU64,
+#[derive(Debug, Default)]
+pub struct SpaceUsed {
+    lanes: AtomicU64,
     index: AtomicU64,
 }
 
+pub struct Space {
+    limit: u64,
+    own: SpaceUsed,
+    /// By all the stores that share the limit.
+    all: Arc<SpaceUsed>,
+}
+
+impl Drop for Space {
+    fn drop(&mut self) {
+        self.give_back(self.used());
+        self.count_index(0);
+    }
+}
+
 impl Space {
-    pub fn new(limit: Option<u64>, used: u64) -> Self {
-        Self { limit: limit.unwrap_or(u64::MAX), used: used.into(), index: 0.into() }
+    pub fn new(options: &Options, used: u64) -> Self {
+        let (limit, all) = (options.space_limit.unwrap_or(u64::MAX), options.space_used.clone());
+        let space = Self { limit, own: SpaceUsed::default(), all };
+        space.count(used);
+        space
     }
 
     pub fn take(&self, bytes: u64) -> Result<(), Fault> {
         let fits = |used: u64| (bytes <= self.limit.saturating_sub(used)).then_some(used + bytes);
-        self.used.fetch_update(Relaxed, Relaxed, fits).map(drop).map_err(|_| Fault::NoRoom)
+        self.all.lanes.fetch_update(Relaxed, Relaxed, fits).map_err(|_| Fault::NoRoom)?;
+        self.own.lanes.fetch_add(bytes, Relaxed);
+        Ok(())
     }
 
     pub fn used(&self) -> u64 {
-        self.used.load(Relaxed)
+        self.own.lanes.load(Relaxed)
     }
 
     pub fn count_index(&self, bytes: u64) {
-        self.index.store(bytes, Relaxed);
+        self.all.index.fetch_add(bytes.wrapping_sub(self.own.index.swap(bytes, Relaxed)), Relaxed);
     }
 
     /// What is left of the limit. The index can grow without a write, so it never takes the last sixth of a node's
     /// reserve, which is enough for deletes.
     pub fn left(&self) -> u64 {
-        let beside_lanes = self.limit.saturating_sub(self.used());
+        let beside_lanes = self.limit.saturating_sub(self.all.lanes.load(Relaxed));
         let for_deletes = beside_lanes.min(NEARLY_FULL.min(self.limit / 8) / 6);
-        beside_lanes.saturating_sub(self.index.load(Relaxed)).max(for_deletes)
+        beside_lanes.saturating_sub(self.all.index.load(Relaxed)).max(for_deletes)
     }
 
     /// Counts bytes whether or not they fit.
     pub fn count(&self, bytes: u64) {
-        self.used.fetch_add(bytes, Relaxed);
+        self.own.lanes.fetch_add(bytes, Relaxed);
+        self.all.lanes.fetch_add(bytes, Relaxed);
     }
 
     pub fn give_back(&self, bytes: u64) {
-        self.used.fetch_sub(bytes, Relaxed);
+        self.own.lanes.fetch_sub(bytes, Relaxed);
+        self.all.lanes.fetch_sub(bytes, Relaxed);
     }
 
     /// A file system's free and total bytes, or those of the limit if less.

@@ -49,8 +49,13 @@ impl<'a> Forger<'a> {
             basis: Basis { fresh: true, ..Basis::default() },
             call: Call::Read { at: At::Latest, read },
         };
-        let hello =
-            Hello { key: SessionKey(session), container: container(), machine: String::new(), opening: true };
+        let hello = Hello {
+            zone: Default::default(),
+            key: SessionKey(session),
+            container: container(),
+            machine: String::new(),
+            opening: true,
+        };
         [Request::Hello(hello), call(0, Read::View), call(1, Read::Layout(diary()))]
     }
 
@@ -359,6 +364,7 @@ impl<'a> Forger<'a> {
             _ => {
                 let (session, opening) = (self.pick(4)?.into(), self.flag()?);
                 Request::Hello(Hello {
+                    zone: Default::default(),
                     key: SessionKey(session),
                     container: container(),
                     machine: "host1".into(),

@@ -190,7 +190,7 @@ async fn only_a_present_node_with_its_present_key_is_heard_as_a_node() {
     let topology = rig.cluster.topology().unwrap();
     let mut wire = Wire::open(&config, 0, "cluster", 1).await.unwrap();
     let mut running = async || match wire.call(Call::Topology).await.unwrap().value {
-        Value::Topology(topology) => topology,
+        Value::Topology(topology) => *topology,
         other => panic!("{other:?}"),
     };
     while running().await != topology {}

@@ -84,7 +84,13 @@ impl Wire {
         let mut wire = Self::dial(&config.identity, &config.nodes[node]).await;
         // Unlike a name that is typed, one that is decoded may be a reserved one.
         let container: Container = codec::decode(&codec::encode(container), "name").unwrap();
-        let hello = Hello { key: SessionKey(key), container, machine: String::new(), opening: true };
+        let hello = Hello {
+            zone: Default::default(),
+            key: SessionKey(key),
+            container,
+            machine: String::new(),
+            opening: true,
+        };
         wire.send(&Request::Hello(hello)).await.unwrap();
         match wire.reply().await {
             Some(Reply::Welcome(_)) => Ok(wire),

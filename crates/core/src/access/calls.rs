@@ -139,7 +139,7 @@ impl Calls {
                 Err(error) => cx.finish(caller, Err(error)),
             },
             Call::Reconfigure(topology) => {
-                if cx.topology().check_successor(&topology).is_ok() && !gossip.can_check(cx) {
+                if cx.cluster_topology().check_successor(&topology).is_ok() && !gossip.can_check(cx) {
                     let setters = Setters::one(context::stamp(&topology), who.bearer());
                     gossip.join(cx, voter, &Policy { setters, ..Policy::default() }, cx.me());
                 }

@@ -34,8 +34,12 @@ pub struct Canvasses(BTreeMap<Caller, Canvass>);
 
 impl Canvasses {
     pub fn begin(&mut self, cx: &mut Context, caller: Caller, except: &BTreeSet<NodeId>) {
-        let keys =
-            cx.topology().member_ids().filter(|it| !except.contains(it)).map(|it| (it, None)).collect();
+        let keys = cx
+            .policy_topology()
+            .member_ids()
+            .filter(|it| !except.contains(it))
+            .map(|it| (it, None))
+            .collect();
         let (id, wanted) = (cx.next_id(), cx.policy().clone());
         self.0.insert(caller, Canvass { id, wanted, keys, since: cx.now(), asking: Every::default() });
     }

@@ -8,11 +8,11 @@ use plait_model::lost::UNSAVED;
 use plait_model::status::{HoldCause, Status};
 use plait_model::{Change, Container, SessionId, Time};
 use plait_protocol::Error;
-use plait_protocol::wire::client::{Hello, Op, Request};
+use plait_protocol::wire::client::{Hello, Op, Reply, Request, ZoneChoice};
 
 use super::needs::{self, Need};
 use super::quota::Spender;
-use super::vouchers;
+use super::{placement, vouchers};
 use crate::state::context::Context;
 use crate::state::io::{Audit, AuditEvent, Output, Principal};
 
@@ -25,6 +25,7 @@ pub struct Session {
     pub container: Container,
     /// The most that its credentials allow.
     pub allowed: Need,
+    pub zone: ZoneChoice,
 }
 
 pub struct Client {
@@ -124,15 +125,23 @@ impl Client {
         policy: &Policy,
         clock: Time,
         hello: &Hello,
-    ) -> Result<(), String> {
+    ) -> Result<(), Box<Reply>> {
         let (id, container) = (hello.key.id(), hello.container.clone());
         let reserved = container.is_reserved();
         let right = self.who.credential.terms.right(&container).filter(|_| !reserved);
         let allowed = if self.who.admin && !reserved { Need::Admin } else { right.into() };
-        self.session = Some(Session { id, container, allowed });
-        self.lapse(policy, clock).map_or(Ok(()), Err)?;
-        if hello.container.as_str() != ANY_CONTAINER {
-            self.check(Need::Read)?;
+        let zone = if hello.zone == ZoneChoice::Any { ZoneChoice::Since(cx.zone()) } else { hello.zone };
+        self.session = Some(Session { id, container, allowed, zone });
+        let lacks_right =
+            || self.check(Need::Read).err().filter(|_| hello.container.as_str() != ANY_CONTAINER);
+        let denial =
+            self.lapse(policy, clock).or_else(lacks_right).map(|it| Reply::Rejected(Error::Denied(it)));
+        match denial.or_else(|| placement::dismissal(cx, &hello.container, hello.zone)) {
+            Some(Reply::Rejected(Error::Denied(reason))) => {
+                return Err(Reply::Rejected(self.deny(cx, reason)).into());
+            }
+            Some(reply) => return Err(reply.into()),
+            None => {}
         }
         self.audit(cx, AuditEvent::Open { session: format!("{id:016x}"), right });
         Ok(())

@@ -10,7 +10,7 @@ use std::time::Duration;
 use plait_model::access::{Policy, Secret};
 use plait_model::disk::{Job, JobId};
 use plait_model::ids::DAY;
-use plait_model::topology::Site;
+use plait_model::topology::{Site, ZoneId};
 use plait_model::{NodeId, Time};
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::peer::Message;
@@ -69,7 +69,16 @@ fn abroad(cx: &mut Context) -> Vec<NodeId> {
         let others: Vec<_> = site.filter(|&other| other != node).collect();
         nodes.extend(cx.pick(&others));
     }
+    // A small site and the others know nothing of each other's cutters.
+    let beyond = other_sites(cx).filter(|site| cx.topology().site(site.id).is_none());
+    for members in beyond.map(|site| Vec::from_iter(site.member_ids())).collect::<Vec<_>>() {
+        nodes.extend([cx.pick(&members), cx.pick(&members)].into_iter().flatten());
+    }
     nodes
+}
+
+fn other_sites(cx: &Context) -> impl Iterator<Item = &Site> {
+    cx.policy_topology().live_sites().filter(|site| site.id != cx.me().site)
 }
 
 impl Gossip {
@@ -94,7 +103,7 @@ impl Gossip {
 
     /// Whether it knows enough revocations to tell whose acts may stand.
     pub fn can_check(&self, cx: &Context) -> bool {
-        let is_alone = || cx.is_caught_up() && cx.other_sites().next().is_none();
+        let is_alone = || cx.is_caught_up() && other_sites(cx).next().is_none();
         self.is_informed(cx.now()) && (self.has_heard_abroad || is_alone())
     }
 
@@ -146,7 +155,9 @@ impl Gossip {
 
     pub fn compare(&self, cx: &mut Context, from: NodeId, start: u64, digest: u64) {
         let differing = (digest != cx.policy_digest()).then(|| cx.policy().clone());
-        let informed = cx.is_caught_up() && self.is_informed(cx.now());
+        // A small site catches up without hearing another.
+        let has_caught_up = cx.is_caught_up() && (cx.zone() != ZoneId::EMPTY || self.has_heard_abroad);
+        let informed = has_caught_up && self.is_informed(cx.now());
         let can_check = self.has_heard_abroad && self.can_check(cx);
         tell(cx, from, Notice::Compared { start, informed, can_check, differing });
     }
@@ -167,7 +178,7 @@ impl Gossip {
         catching.heard.insert(from);
         let everyone = || {
             neighbours(cx).iter().all(|node| catching.heard.contains(node))
-                && cx.other_sites().all(|site| catching.heard.iter().any(|node| node.site == site.id))
+                && other_sites(cx).all(|site| catching.heard.iter().any(|node| node.site == site.id))
         };
         if (informed && from.site == cx.me().site) || everyone() {
             self.catching = None;

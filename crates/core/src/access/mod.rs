@@ -10,6 +10,7 @@ mod counter;
 mod depth;
 mod gossip;
 mod needs;
+mod placement;
 mod quota;
 mod replies;
 mod requests;
@@ -23,6 +24,7 @@ use plait_model::disk::JobId;
 use plait_model::query::Answer;
 use plait_model::{NodeId, Time};
 use plait_protocol::ms;
+use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::client::Reply;
 use plait_protocol::wire::peer::{RequestId, Unanswered};
@@ -61,6 +63,8 @@ pub struct Guard {
     gossip: Gossip,
     /// The policy that the open connections were last checked against.
     enforced: Arc<Policy>,
+    /// Likewise the topology, for its placement.
+    placed_by: TopologyStamp,
     accounts: Accounts,
     counter: Counter,
     calls: Calls,
@@ -89,6 +93,7 @@ impl Guard {
             sequels,
             gossip,
             enforced,
+            placed_by: cx.topology_stamp(),
             accounts: Accounts::new(counts),
             counter,
             calls,
@@ -226,7 +231,24 @@ impl Guard {
         }
     }
 
+    /// Ends the sessions whose containers have been placed since they opened.
+    fn end_misplaced(&mut self, cx: &mut Context, home: &mut Home) {
+        if std::mem::replace(&mut self.placed_by, cx.topology_stamp()) == self.placed_by {
+            return;
+        }
+        let dismissal = |(&conn, client): (&ConnId, &Client)| {
+            let session = client.session.as_ref()?;
+            Some((conn, placement::dismissal(cx, &session.container, session.zone)?))
+        };
+        for (conn, reply) in self.clients.iter().filter_map(dismissal).collect::<BTreeMap<_, _>>() {
+            self.disconnected(cx, conn);
+            cx.reply(conn, reply);
+            home.disconnected(conn);
+        }
+    }
+
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter, home: &mut Home) {
+        self.end_misplaced(cx, home);
         self.clock = voter.clock(cx);
         self.ceiling.follow(cx, self.clock);
         self.end_lapsed(cx, home);

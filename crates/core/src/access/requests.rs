@@ -5,7 +5,7 @@ use plait_protocol::wire::client::{MOST_SHOWN, Op, Reply, Request};
 
 use super::needs::{self, Need};
 use super::quota::Decision;
-use super::{Guard, Sequel, audit, calls, is_catching_up, vouchers};
+use super::{Guard, Sequel, audit, calls, is_catching_up, placement, vouchers};
 use crate::home::Home;
 use crate::round::voter::Voter;
 use crate::state::context::Context;
@@ -21,7 +21,8 @@ enum Verdict {
     Hold(Request),
     /// The operation is refused in its turn.
     Refuse(Op, Refusal),
-    End(Error),
+    /// The connection ends with this.
+    End(Reply),
     Handled,
 }
 
@@ -59,9 +60,9 @@ impl Guard {
                     }
                     home.refuse(cx, conn, op, refusal);
                 }
-                Verdict::End(error) => {
+                Verdict::End(reply) => {
                     self.remove(cx, conn);
-                    cx.reply(conn, Reply::Rejected(error));
+                    cx.reply(conn, reply);
                     home.disconnected(conn);
                 }
                 Verdict::Handled => {}
@@ -82,10 +83,12 @@ impl Guard {
                 Request::Hello(_) if waits => Verdict::Hold(request),
                 Request::Hello(hello) => match client.greet(cx, policy, voter.clock(cx), hello) {
                     Ok(()) => Verdict::Pass(request),
-                    Err(reason) => Verdict::End(client.deny(cx, reason)),
+                    Err(reply) => Verdict::End(*reply),
                 },
                 Request::Ping => Verdict::Pass(request),
-                _ => Verdict::End(Error::Invalid("a connection starts with one greeting".into())),
+                _ => Verdict::End(Reply::Rejected(Error::Invalid(
+                    "a connection starts with one greeting".into(),
+                ))),
             };
         };
         match request {
@@ -100,6 +103,8 @@ impl Guard {
             Request::Write(op) => {
                 if let Err(reason) = client.check_op(policy, &op) {
                     return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason)));
+                } else if let Err(refusal) = placement::check_write(cx, &container, &op) {
+                    return Verdict::Refuse(op, refusal);
                 } else if op.time > self.ceiling.for_anyone(cx) && !client.is_limited() {
                     // Another node may have a later cut, and take it.
                     let reason = "the operation's time is over a year ahead of the site's";

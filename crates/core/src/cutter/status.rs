@@ -157,7 +157,7 @@ pub fn describe(
         conflicts_in: Default::default(),
         site: cx.site().name.clone(),
         cutter: cx.topology().node_name(cx.me()),
-        topology_version: cx.topology().version,
+        topology_version: cx.cluster_topology().version,
         publishing,
         waiting: catch_up.waiting,
         unshown: unshown.into_values().take(MOST_LISTED).collect(),

@@ -157,7 +157,7 @@ impl Home {
             (Request::Ping, _) => cx.reply(conn, Reply::Pong),
             // The guard takes it.
             (Request::Allowance(_), _) => {}
-            (Request::Hello(Hello { key, container, machine, opening }), None) => {
+            (Request::Hello(Hello { key, container, machine, opening, .. }), None) => {
                 client.session = Some((key.id(), container));
                 client.ticket = opening.then(|| voter.draw_ticket(cx));
                 self.referrals.greeted(cx, conn, &machine);

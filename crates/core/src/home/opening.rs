@@ -72,6 +72,7 @@ fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, answer:
             is_beside: apart.is_some(),
             lost,
             renewal: cx.floor().renewal(),
+            zone: cx.zone(),
         }),
     );
 }

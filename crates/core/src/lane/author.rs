@@ -445,12 +445,25 @@ impl Author {
         let (topology, claims) = (cx.topology().version, Some(claims));
         let (chunks, hints, sealed) = (chunks.collect(), hints.collect(), Some(self.sealed));
         let cleared = std::mem::take(&mut self.cleared);
-        let staged = self.chunks.iter().flat_map(|chunk| &chunk.ack.staged);
-        let staged = staged.filter_map(|(_, piece)| piece.block()).collect();
+        let staged = self.chunks.iter().flat_map(|OpenChunk { ack, .. }| {
+            ack.staged.iter().filter_map(|(_, piece)| Some((piece.block()?, ack.position.log)))
+        });
+        let (staged, stagers): (Vec<_>, _) = staged.unzip();
+        let stagers = (!staged.is_empty()).then_some(stagers);
         let states = self.statement(cx);
         let follows = (states.follows > states.sealed).then_some(states.follows);
-        let index =
-            BatchIndex { topology, chunks, hints, claims, unproven, sealed, cleared, staged, follows };
+        let index = BatchIndex {
+            topology,
+            chunks,
+            hints,
+            claims,
+            unproven,
+            sealed,
+            cleared,
+            staged,
+            follows,
+            stagers,
+        };
         let batch =
             Batch::finish(self.lane, self.end, std::mem::replace(&mut self.data, vec![0; HEADER]), &index);
         self.end = batch.header.end();

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::access::{Policy, Setters};
+use plait_model::topology::ZoneId;
 use plait_model::{NodeId, Topology};
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::peer::{Message, Tidings};
@@ -31,7 +32,7 @@ pub struct Topologies {
 /// A node that has not caught up has only its file. That may come from a stale deployment directory, and give it the
 /// number of another, or have changes that nobody has confirmed.
 fn check(cx: &Context, from: NodeId, tidings: &Tidings, is_introduction: bool) -> Result<(), String> {
-    let (old, new) = (cx.topology(), &tidings.topology);
+    let (old, new) = (cx.cluster_topology(), &tidings.topology);
     if let Some(setter) =
         tidings.setter.as_ref().filter(|it| from.site != cx.me().site && it.is_revoked(cx.policy()))
     {
@@ -50,14 +51,25 @@ fn check(cx: &Context, from: NodeId, tidings: &Tidings, is_introduction: bool) -
     {
         // Members that are not installed yet would count against every majority.
         Err("it waits for all of the nodes that it adds, or for `plait admin apply`".into())
+    } else if is_introduction && old.site(from.site).is_none() && is_too_small(cx, from, tidings) {
+        Err("its new site may be too small for all the data; `plait admin apply` checks that".into())
     } else {
         Ok(())
     }
 }
 
+/// It takes each site's disks to be like the one that it knows.
+fn is_too_small(cx: &Context, from: NodeId, Tidings { topology, disk_bytes, .. }: &Tidings) -> bool {
+    let space = cx.disk().space();
+    let held = cx.disk().held.values().map(|it| it.bytes()).sum::<u64>().saturating_sub(space.freed);
+    let held = held.min(space.total.saturating_sub(space.free)).saturating_mul(cx.members().count() as u64);
+    let site = topology.sites_of(ZoneId::DEFAULT).find(|site| site.id == from.site);
+    site.is_some_and(|site| disk_bytes.saturating_mul(site.members().count() as u64) < site.room_for(held))
+}
+
 /// An operator has sent this node a topology. A new node that runs it may be the only one that they reach.
 pub fn confirmed(cx: &mut Context, topology: &Topology) {
-    if !cx.is_caught_up() && *topology == **cx.topology() {
+    if !cx.is_caught_up() && *topology == **cx.cluster_topology() {
         cx.cluster_mut().heard_as_newcomer = None;
         let others: Vec<_> = cx.members().filter(|&node| node != cx.me()).collect();
         others.into_iter().for_each(|node| cx.send_topology(node));
@@ -82,13 +94,20 @@ impl Topologies {
     /// Takes the topologies and all that strangers send, and gives back the other messages.
     pub fn screen(&mut self, cx: &mut Context, from: NodeId, message: Message) -> Option<Message> {
         match message {
+            // The node of the main zone judges them.
+            Message::Topology(tidings) | Message::Introduction(tidings) if cx.zone().is_placed() => {
+                if from == cx.me() && stamp(&tidings.topology) > cx.topology_stamp() {
+                    cx.set_topology(tidings.topology);
+                }
+            }
             // A node that is not listed yet may introduce itself. One that has been removed has no say.
-            Message::Topology(tidings) if !cx.topology().is_removed(from) => {
+            Message::Topology(tidings) if !cx.cluster_topology().is_removed(from) => {
                 self.offered(cx, from, tidings, false)
             }
-            Message::Introduction(tidings) if !cx.topology().is_removed(from) => {
+            Message::Introduction(tidings) if !cx.cluster_topology().is_removed(from) => {
                 self.offered(cx, from, tidings, true)
             }
+            Message::Access(_) if cx.policy_topology().member(from).is_some() => return Some(message),
             _ if cx.topology().member(from).is_none() => self.heard_a_stranger(cx, from),
             _ => return Some(message),
         }

@@ -9,7 +9,7 @@ use std::{
 use plait_model::access::Policy;
 use plait_model::batch::Batch;
 use plait_model::disk::Job;
-use plait_model::topology::{MemberState, Site};
+use plait_model::topology::{MemberState, Placement, Site, ZoneId};
 use plait_model::{NodeId, SiteId, Time, Topology, codec};
 use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::client::{Reply, Response};
@@ -70,7 +70,11 @@ pub struct Io {
 
 /// What the node knows of the other nodes.
 pub struct Cluster {
+    pub(super) zone: ZoneId,
+    /// As the zone sees it.
     pub topology: Arc<Topology>,
+    /// As it is stored, stamped and passed on.
+    pub(super) whole: Arc<Topology>,
     pub(super) topology_stamp: TopologyStamp,
     pub saved_topology: TopologyStamp,
     /// It has heard of a topology that ends it, and is about to take that.
@@ -95,8 +99,12 @@ pub fn stamp(topology: &Topology) -> TopologyStamp {
     (topology.version, codec::checksum(&codec::encode(topology)))
 }
 
+fn of_zone(whole: &Arc<Topology>, zone: ZoneId, here: SiteId) -> Arc<Topology> {
+    if whole.placement == Placement::default() { whole.clone() } else { whole.of_zone(zone, here).into() }
+}
+
 impl Context {
-    pub fn new(setup: Setup, clocks: Clocks) -> Self {
+    pub fn new(setup: Setup, placed: Option<ZoneId>, clocks: Clocks) -> Self {
         let prevails = |stored: &Topology| {
             let kept = stored.check_kept_by(&setup.topology);
             let is_newer = stamp(stored) > stamp(&setup.topology);
@@ -107,8 +115,12 @@ impl Context {
         };
         let known_losses = setup.disk.topology.as_ref().map_or(0, |stored| stored.lost.len());
         let stored = setup.disk.topology.filter(prevails);
-        let topology =
-            Arc::new(stored.filter(|stored| stored.site(setup.me.site).is_some()).unwrap_or(setup.topology));
+        let (here, zone_in) =
+            (setup.me.site, |whole: &Topology| placed.unwrap_or(whole.main_zone(setup.me.site)));
+        let lists_site = |stored: &Topology| stored.of_zone(zone_in(stored), here).site(here).is_some();
+        let whole = Arc::new(stored.filter(lists_site).unwrap_or(setup.topology));
+        let zone = zone_in(&whole);
+        let topology = of_zone(&whole, zone, here);
         let founders = topology.sites.iter().map(|site| site.id).filter(|_| topology.version == 1);
         let mut rng = StdRng::from_seed(setup.seed);
         let pledged = setup.disk.pledge.unwrap_or_default();
@@ -126,7 +138,9 @@ impl Context {
             rng,
         };
         let cluster = Cluster {
+            zone,
             topology: topology.clone(),
+            whole: whole.clone(),
             topology_stamp: (0, 0),
             saved_topology: (0, 0),
             is_parting: false,
@@ -154,18 +168,20 @@ impl Context {
             policy: Arc::new(setup.disk.policy),
         };
         context.doubt_copies_after_losses(known_losses, &topology);
-        context.set_topology(topology);
+        context.set_topology(whole);
         context
     }
 
-    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+    pub fn set_topology(&mut self, whole: Arc<Topology>) {
+        let topology = of_zone(&whole, self.cluster.zone, self.me.site);
         self.doubt_after_removals(&topology);
         self.doubt_copies_after_losses(self.cluster.topology.lost.len(), &topology);
-        (self.cluster.topology_stamp, self.cluster.topology) = (stamp(&topology), topology.clone());
+        (self.cluster.topology_stamp, self.cluster.topology) = (stamp(&whole), topology.clone());
+        self.cluster.whole = whole.clone();
         self.adjust_pace();
         self.cluster.directory.reconfigure(&topology);
-        self.io.outputs.push(Output::Disk(Job::SaveTopology(topology.clone())));
-        self.io.outputs.push(Output::Topology(topology));
+        self.io.outputs.push(Output::Disk(Job::SaveTopology(whole.clone())));
+        self.io.outputs.push(Output::Topology(whole));
         if self.cluster.topology.member(self.me).is_none() {
             self.io.outputs.push(Output::Halt("this node has been removed from the cluster".into()));
         }
@@ -185,13 +201,19 @@ impl Context {
     }
 
     pub fn send_topology(&mut self, to: NodeId) {
-        let (topology, setter) =
-            (self.cluster.topology.clone(), self.policy.setters.of(self.cluster.topology_stamp).cloned());
-        let tidings = Box::new(Tidings { topology, setter, heard: self.cluster.heard_as_newcomer.clone() });
-        self.send(
-            to,
-            if self.is_caught_up() { Message::Topology(tidings) } else { Message::Introduction(tidings) },
-        );
+        self.send(to, self.topology_message());
+    }
+
+    pub fn topology_message(&self) -> Message {
+        let tidings = Box::new(Tidings {
+            topology: self.cluster.whole.clone(),
+            setter: self.policy.setters.of(self.cluster.topology_stamp).cloned(),
+            heard: self.cluster.heard_as_newcomer.clone(),
+            disk_bytes: self.disk.space().total,
+        });
+        // A small site catches up with itself, whether or not the cluster knows of it.
+        let is_confirmed = self.is_caught_up() && self.cluster.zone != ZoneId::EMPTY;
+        if is_confirmed { Message::Topology(tidings) } else { Message::Introduction(tidings) }
     }
 
     pub fn site(&self) -> &Site {

@@ -7,12 +7,12 @@ use plait_protocol::ms;
 use plait_protocol::wire::lasting::Lasting;
 use plait_protocol::wire::peer::{Channel, Errand, Message};
 use plait_protocol::wire::round::Contact;
-use plait_protocol::wire::wan::{Class, Ration};
+use plait_protocol::wire::wan::{Class, Demands, Ration};
 
 use super::context::Context;
 use super::io::Output;
-use super::rationing;
 use super::stages::Unpublished;
+use super::{export, rationing};
 
 /// Without fresh rations, a node keeps to an even share of each cap.
 const RATIONS_LAST: Duration = ms(2000);
@@ -55,6 +55,7 @@ impl Context {
     /// Sends a message to another site, and counts it against the link's ration. Only the urgent channel
     /// waits here: the shipper asks before it sends, and the rest is too small and too vital to wait.
     pub fn send_far(&mut self, to: NodeId, channel: Channel, class: Class, message: Message) {
+        let Some(message) = export::fit_for(self, to, message) else { return };
         let size = match &message {
             Message::Errand { .. } => self.wan.errands.entry(to.site).or_default().size(message.clone()),
             _ => codec::size(&message),
@@ -89,6 +90,14 @@ impl Context {
             let is_alone = rations.clone().all(|ration| ration.from == Class::Urgent);
             let own = rationing::making_way(site.id, 1, [link.reported()].iter()).filter(|_| is_alone);
             link.set_rations(self.io.now, rations.chain(&own), even_share);
+        }
+    }
+
+    /// Takes what the nodes of this machine's other zones want of the links, by the cluster's ids of the sites.
+    pub fn share_links(&mut self, others: &[&Demands]) {
+        for (&id, link) in &mut self.wan.links {
+            let site = self.cluster.whole.site_behind(self.cluster.zone, id);
+            link.shared_with = others.iter().filter_map(|demands| demands.get(&site?).copied()).collect();
         }
     }
 

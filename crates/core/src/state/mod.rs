@@ -8,6 +8,7 @@ pub mod context;
 pub mod cuts;
 mod delays;
 mod directory;
+mod export;
 mod far;
 mod hurry;
 pub mod io;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::access::Policy;
+use plait_model::topology::ZoneId;
 use plait_model::{NodeId, SiteId, Time, Topology};
 use plait_protocol::Now;
 use plait_protocol::wire::TopologyStamp;
@@ -53,7 +54,26 @@ impl Context {
         self.io.wake
     }
 
-    /// Always lists this node's site.
+    pub fn zone(&self) -> ZoneId {
+        self.cluster.zone
+    }
+
+    /// With every site and zone, and with the cluster's ids of the sites.
+    pub fn cluster_topology(&self) -> &Arc<Topology> {
+        &self.cluster.whole
+    }
+
+    /// This site's id there.
+    pub fn cluster_site(&self) -> SiteId {
+        self.cluster.whole.site_behind(self.cluster.zone, self.me.site).expect("a node's zone lists its site")
+    }
+
+    /// The nodes that this one exchanges the policy with, and tells clients of. In the main zone, those are all.
+    pub fn policy_topology(&self) -> &Arc<Topology> {
+        if self.cluster.zone.is_placed() { &self.cluster.topology } else { &self.cluster.whole }
+    }
+
+    /// That of the node's zone. It always lists this node's site.
     pub fn topology(&self) -> &Arc<Topology> {
         &self.cluster.topology
     }

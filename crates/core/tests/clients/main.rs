@@ -21,8 +21,13 @@ const DAY: Time = 86_400 * 1_000_000_000;
 
 fn greet(cluster: &mut Cluster) -> ConnId {
     let conn = cluster.connect(0);
-    let hello =
-        Hello { key: SessionKey(conn), container: container(), machine: String::new(), opening: false };
+    let hello = Hello {
+        zone: Default::default(),
+        key: SessionKey(conn),
+        container: container(),
+        machine: String::new(),
+        opening: false,
+    };
     cluster.send(conn, Request::Hello(hello));
     conn
 }

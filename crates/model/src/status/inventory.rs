@@ -16,6 +16,8 @@ pub struct Holdings {
     pub is_in_doubt: bool,
     /// The topology on its disk has closed its site.
     pub is_closed: bool,
+    /// The version of that topology.
+    pub topology_version: u64,
     /// It has read what its batches beyond a gap say of the seal, and this is the furthest for each lane.
     pub sealed: BTreeMap<LaneId, Offset>,
     /// How far it has sealed the lanes that it is the author of. While it is closed it seals no more.

@@ -34,6 +34,7 @@ fn batch() -> impl Strategy<Value = Batch> {
         };
         let index = BatchIndex {
             sealed: Some(7),
+            stagers: None,
             follows: (time % 7 < 3).then_some(9),
             topology: 1,
             chunks: vec![chunk],

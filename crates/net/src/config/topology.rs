@@ -1,12 +1,12 @@
 //! The topology as a TOML file.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::num::NonZeroU32;
 use std::path::Path;
 
-use plait_model::topology::{Lost, Member, MemberState, Site};
+use plait_model::topology::{Lost, Member, MemberState, Membership, MembershipState, Placement, Site, Zone};
 use plait_model::wan::Wan;
-use plait_model::{NodeId, Offset, SiteId, Time, Topology};
+use plait_model::{Container, LaneId, NodeId, Offset, SiteId, Time, Topology};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
@@ -19,11 +19,37 @@ struct TopologyFile {
     version: u64,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     ended: Vec<Spanned<String>>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    being_placed: BTreeSet<Container>,
     site: Vec<SiteEntry>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     lost: Vec<LostEntry>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     cap: Vec<CapEntry>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    placement: Vec<ZoneEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ZoneEntry {
+    containers: BTreeSet<Container>,
+    since: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    separate: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    ended: Vec<Spanned<String>>,
+    site: Vec<MembershipEntry>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    lost: Vec<LostEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MembershipEntry {
+    name: Spanned<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    state: MembershipState,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +65,8 @@ struct SiteEntry {
     closed: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     outbound_only: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    placed_only: bool,
     node: Vec<NodeEntry>,
 }
 
@@ -87,7 +115,26 @@ pub fn load_topology(path: &Path) -> Result<Topology, ConfigError> {
     let lost = |entry: &LostEntry| {
         lane(&entry.lane).map(|lane| Lost { lane, range: entry.start..entry.end, time: entry.time })
     };
+    let membership = |entry: &MembershipEntry| {
+        Ok(Membership { site: file.site_id(&source, &entry.name)?, state: entry.state })
+    };
+    let zone = |entry: &ZoneEntry| {
+        Ok(Zone {
+            since: entry.since,
+            containers: entry.containers.clone(),
+            is_separate: entry.separate,
+            sites: entry.site.iter().map(membership).collect::<Result<_, ConfigError>>()?,
+            lost: entry.lost.iter().map(lost).collect::<Result<_, _>>()?,
+            ended: entry.ended.iter().map(lane).collect::<Result<_, _>>()?,
+        })
+    };
+    let placement = Placement {
+        zones: file.placement.iter().map(zone).collect::<Result<_, ConfigError>>()?,
+        pending: file.being_placed.clone(),
+        small_sites: file.site.iter().filter(|site| site.placed_only).map(|site| SiteId(site.id)).collect(),
+    };
     let topology = Topology {
+        placement,
         version: file.version,
         sites: file.site.iter().map(SiteEntry::to_site).collect(),
         lost: file.lost.iter().map(lost).collect::<Result<_, _>>()?,
@@ -117,14 +164,26 @@ pub fn save_topology(path: &Path, topology: &Topology) -> Result<(), ConfigError
         end: lost.range.end,
         time: lost.time,
     };
+    let lanes = |lanes: &BTreeSet<LaneId>| lanes.iter().map(|lane| unplaced(lane.to_string())).collect();
+    let name = |site| Some(unplaced(topology.site(site)?.name.clone()));
+    let membership = |it: &Membership| Some(MembershipEntry { name: name(it.site)?, state: it.state });
+    let zone = |zone: &Zone| ZoneEntry {
+        containers: zone.containers.clone(),
+        since: zone.since,
+        separate: zone.is_separate,
+        ended: lanes(&zone.ended),
+        site: zone.sites.iter().filter_map(membership).collect(),
+        lost: zone.lost.iter().map(lost).collect(),
+    };
     let cap = |(&(from, to), &mbit): (&(SiteId, SiteId), _)| {
-        let name = |site| Some(unplaced(topology.site(site)?.name.clone()));
         Some(CapEntry { from: name(from)?, to: name(to)?, mbit })
     };
     let sites = topology.sites.iter().map(|site| SiteEntry::from_site(site, topology));
     let file = TopologyFile {
         version: topology.version,
-        ended: topology.ended.iter().map(|lane| unplaced(lane.to_string())).collect(),
+        ended: lanes(&topology.ended),
+        being_placed: topology.placement.pending.clone(),
+        placement: topology.placement.zones.iter().map(zone).collect(),
         site: sites.collect::<Result<_, _>>().map_err(|cause| ConfigError::new(path, cause))?,
         lost: topology.lost.iter().map(lost).collect(),
         cap: topology.wan.caps.iter().filter_map(cap).collect(),
@@ -133,13 +192,15 @@ pub fn save_topology(path: &Path, topology: &Topology) -> Result<(), ConfigError
 }
 
 impl TopologyFile {
+    fn site_id(&self, source: &Source, name: &Spanned<String>) -> Result<SiteId, ConfigError> {
+        let site = self.site.iter().find(|site| site.name.as_ref() == name.as_ref());
+        let unknown = || source.error_at(name, format!("there is no site {:?}", name.as_ref()));
+        site.map(|site| SiteId(site.id)).ok_or_else(unknown)
+    }
+
     fn to_wan(&self, source: &Source) -> Result<Wan, ConfigError> {
         let mut wan = Wan::default();
-        let site_id = |name: &Spanned<String>| {
-            let site = self.site.iter().find(|site| site.name.as_ref() == name.as_ref());
-            let unknown = || source.error_at(name, format!("there is no site {:?}", name.as_ref()));
-            site.map(|site| SiteId(site.id)).ok_or_else(unknown)
-        };
+        let site_id = |name| self.site_id(source, name);
         for cap in &self.cap {
             if wan.caps.insert((site_id(&cap.from)?, site_id(&cap.to)?), cap.mbit).is_some() {
                 return Err(source.error_at(&cap.from, "this direction has a cap already"));
@@ -177,7 +238,7 @@ impl SiteEntry {
         }
     }
 
-    fn from_site(site: &Site, Topology { wan, closed, .. }: &Topology) -> Result<Self, String> {
+    fn from_site(site: &Site, Topology { wan, closed, placement, .. }: &Topology) -> Result<Self, String> {
         let node = |member: &Member| {
             let address: Address = member.address.parse()?;
             let machine = (member.machine != address.machine()).then(|| member.machine.clone());
@@ -198,6 +259,7 @@ impl SiteEntry {
             retired: site.retired,
             closed: closed.contains(&site.id),
             outbound_only: wan.outbound_only == Some(site.id),
+            placed_only: placement.small_sites.contains(&site.id),
             node: site.nodes.iter().map(node).collect::<Result<_, String>>()?,
         })
     }

@@ -39,8 +39,21 @@ pub fn register(registry: &mut Registry, vitals: &Vitals, own: &Credential) {
     let release = Family::<_, Gauge>::default();
     release.get_or_create(&[("version", env!("CARGO_PKG_VERSION"))]).set(1);
     registry.register("build_info", "The release that this node runs", release);
-    registry.register("reclaimed_bytes", "Space freed here", ConstCounter::new(vitals.reclaimed_bytes));
     add(registry, node(vitals, own, COUNTERS.first_expiry().map_or(f64::INFINITY, seconds)));
+    register_zone(registry, vitals);
+}
+
+/// Those that each zone has its own of.
+pub fn register_zone(registry: &mut Registry, vitals: &Vitals) {
+    registry.register("reclaimed_bytes", "Space freed here", ConstCounter::new(vitals.reclaimed_bytes));
+    let floor_age = vitals.floor_time.map(|time| seconds(vitals.clock.saturating_sub(time)));
+    add(
+        registry,
+        [
+            ("quorate", "Whether this node is with a majority of its site", flag(vitals.quorate)),
+            ("floor_age_seconds", "The age of the newest write that is open to reclaiming", floor_age),
+        ],
+    );
     if let Some(status) = &vitals.site {
         add(
             registry,
@@ -61,18 +74,15 @@ pub fn register(registry: &mut Registry, vitals: &Vitals, own: &Credential) {
     }
 }
 
-fn node(vitals: &Vitals, own: &Credential, clients: f64) -> [Row; 9] {
-    let Vitals { space, clock, .. } = *vitals;
-    let floor_age = vitals.floor_time.map(|time| seconds(clock.saturating_sub(time)));
+fn node(vitals: &Vitals, own: &Credential, clients: f64) -> [Row; 7] {
+    let space = vitals.space;
     let expiry = own.terms.expires.map_or(f64::INFINITY, seconds);
     let issued = Some(own.terms.issued).filter(|&time| time > 0);
     [
-        ("quorate", "Whether this node is with a majority of its site", flag(vitals.quorate)),
         ("topology_version", "The version of the topology in force here", count(vitals.topology.version)),
         ("disk_free_bytes", "Free space, within the node's limit", space.map(|it| it.free as f64)),
         ("disk_size_bytes", "The file system's size, or the limit if less", space.map(|it| it.total as f64)),
         ("disk_full", "Whether the node refuses new data", space.and(flag(vitals.full))),
-        ("floor_age_seconds", "The age of the newest write that is open to reclaiming", floor_age),
         ("certificate_issued_timestamp_seconds", "When this node's key was issued", issued.map(seconds)),
         ("certificate_expiry_timestamp_seconds", "When it expires", Some(expiry)),
         ("client_expiry_timestamp_seconds", "The first expiry of a connected client's key", Some(clients)),

@@ -29,7 +29,28 @@ pub async fn serve(shared: &Arc<Shared>, own: &Identity, stream: Stream, peer: P
         COUNTERS.register(&mut registry, &vitals.topology, shared.router.me.site);
         gauges::register(&mut registry, &vitals, &own.credential());
         stages::register(&mut registry, vitals.stages);
-        encode(&mut page, &registry).map(|()| page).map_err(|error| error.to_string())
+        for node in shared.zones.all() {
+            let label = ("placement".into(), node.zone.to_string().into());
+            let (registry, vitals) = (registry.sub_registry_with_label(label), node.vitals());
+            gauges::register_zone(registry, &vitals);
+            stages::register(registry, vitals.stages);
+        }
+        encode(&mut page, &registry).map(|()| merge_families(&page)).map_err(|error| error.to_string())
     };
     http::serve_metrics(stream, scrape).await
+}
+
+/// The registry repeats a metric's heading for each zone, which the format forbids.
+fn merge_families(page: &str) -> String {
+    let mut families = Vec::<String>::new();
+    for family in page.trim_end_matches("# EOF\n").split("# HELP ").skip(1) {
+        let name = family.split_inclusive(' ').next().unwrap_or_default();
+        match families.iter_mut().find(|earlier| earlier.starts_with(name)) {
+            Some(earlier) => {
+                earlier.extend(family.split_inclusive('\n').skip(1).filter(|it| !it.starts_with('#')))
+            }
+            None => families.push(family.into()),
+        }
+    }
+    families.iter().flat_map(|family| ["# HELP ", family]).chain(["# EOF\n"]).collect()
 }

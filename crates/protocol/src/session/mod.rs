@@ -18,6 +18,7 @@ mod series;
 mod time;
 mod timeouts;
 mod writes;
+mod zones;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -126,7 +127,7 @@ impl<W> Session<W> {
     ) -> Self {
         Self {
             id: key.id(),
-            hello: Hello { key, container, machine, opening: true },
+            hello: Hello { key, container, machine, opening: true, zone: past.opening_zone() },
             link: Link::Down,
             past,
             outbox: Outbox::default(),
@@ -309,6 +310,8 @@ impl<W> Session<W> {
     }
 
     fn welcomed(&mut self, now: Now, welcome: Welcome) {
+        self.past.enter(welcome.zone);
+        self.hello.zone = self.past.zone;
         self.hear_of_losses(&welcome.lost);
         if self.ended.is_some() {
             return;

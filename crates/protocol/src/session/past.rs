@@ -5,12 +5,13 @@ use std::sync::Arc;
 use plait_model::access::{Allowance, Shown};
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::history::AsOf;
+use plait_model::topology::ZoneId;
 use plait_model::{Cut, CutName, Deps, LaneCut, LaneId, LogId, Offset, Position, Time, View};
 use rustc_hash::FxHashMap;
 
 use super::losses::Losses;
 use crate::early::EarlyCut;
-use crate::wire::client::{Basis, Response, Seq};
+use crate::wire::client::{Basis, Response, Seq, ZoneChoice};
 
 /// Past this many logs, the pending dependencies give way to a whole cut.
 const COLLAPSE_AT: usize = 1024;
@@ -55,6 +56,9 @@ pub struct Past {
     /// The one view of a session that reads the past.
     fixed: Option<View>,
     cache_at: Option<Arc<Cut>>,
+    pub(super) zone: ZoneChoice,
+    /// What it has waited for in other zones.
+    pub(super) foreign: Vec<(ZoneId, Position)>,
 }
 
 impl Default for Past {
@@ -75,6 +79,8 @@ impl Default for Past {
             losses: Losses::default(),
             fixed: None,
             cache_at: None,
+            zone: ZoneChoice::Any,
+            foreign: Vec::new(),
         }
     }
 }

@@ -15,7 +15,7 @@ use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat
 use plait_model::retained::Claim;
 use plait_model::search::{Search, Searched};
 use plait_model::status::{Inventory, Status};
-use plait_model::topology::Lost;
+use plait_model::topology::{Lost, ZoneId};
 use plait_model::{
     Change, Container, Cut, CutName, Deps, LaneCut, LaneId, NodeId, Offset, Path, Piece, Position, ShardId,
     SiteId, Time, Topology, View,
@@ -63,6 +63,19 @@ pub struct Hello {
     pub machine: String,
     /// The session is new, and has yet to learn the site's time.
     pub opening: bool,
+    pub zone: ZoneChoice,
+}
+
+/// Which zone a session is for. Clients keep no table of placements, since a stale one would send data astray.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ZoneChoice {
+    /// That of its container.
+    #[default]
+    Any,
+    /// Likewise, and it must be this one, where the session has been.
+    Since(ZoneId),
+    /// This one. If the container belongs in another, the session can only read and delete.
+    Named(ZoneId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -382,6 +395,7 @@ pub struct Welcome {
     pub is_reader: bool,
     /// How often to renew leases.
     pub renewal: Duration,
+    pub zone: ZoneId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -462,7 +476,7 @@ pub enum Value {
     },
     Status(Box<Status>),
     Inventory(Box<Inventory>),
-    Topology(Topology),
+    Topology(Box<Topology>),
     Policy(Box<Policy>),
     Usage(Option<(Quota, Usage)>),
     Lock(Ruling),

@@ -16,7 +16,8 @@ pub mod sweep;
 pub mod tails;
 pub mod wan;
 
-use plait_model::NodeId;
+use plait_model::topology::ZoneId;
+use plait_model::{NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 
 /// The version of the wire format.
@@ -36,6 +37,16 @@ pub enum Opening {
     Spare,
     /// The messages of [`side`], both ways.
     Side,
+    /// Comes before one of those, on a connection between the nodes of a placed zone.
+    Zone(ZoneRoute),
+}
+
+/// A zone, and the ids that the two ends' sites have there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ZoneRoute {
+    pub zone: ZoneId,
+    pub from: SiteId,
+    pub to: SiteId,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! Topologies of versions 1 to 4.
+//! Topologies of versions 1 to 5.
 
 use std::ops::Range;
 
@@ -8,6 +8,12 @@ use plait_model::{LaneId, Offset, Topology, codec};
 /// A slot's record: its sequence number and its value.
 pub fn read(record: &[u8]) -> Option<(u64, Topology)> {
     type First = (u64, u64, Vec<Site>, Vec<(LaneId, Range<Offset>)>);
+    if let Ok((sequence, version, sites, lost, wan, closed, ended)) = codec::unwrap(5, record, "slot") {
+        return Some((
+            sequence,
+            Topology { version, sites, lost, wan, closed, ended, ..Topology::default() },
+        ));
+    }
     if let Ok((sequence, version, sites, lost, wan, closed)) = codec::unwrap(4, record, "slot") {
         return Some((sequence, Topology { version, sites, lost, wan, closed, ..Topology::default() }));
     }

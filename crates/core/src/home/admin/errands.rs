@@ -134,7 +134,14 @@ impl Errands {
         position: Position,
         losses: u32,
     ) {
-        let failure = if cx.other_sites().next().is_none() {
+        let failure = if cx.other_sites().next().is_none() && cx.zone().is_placed() {
+            &format!(
+                "the container is placed only at {}, so it has no other site to flush to",
+                cx.site().name
+            )
+        } else if cx.other_sites().next().is_none() && cx.cluster_topology().live_sites().count() > 1 {
+            "no other site keeps the containers that are not placed"
+        } else if cx.other_sites().next().is_none() {
             "the cluster has no other site"
         } else if cx.topology().lost.len() > losses as usize {
             "data was declared lost after the session opened, and its writes may depend on that data"
@@ -173,7 +180,7 @@ impl Errands {
                 Error::Unavailable("the node has yet to join its site".into()),
             );
         }
-        cx.finish(caller, Ok(Value::Topology(Topology::clone(cx.topology())).into()));
+        cx.finish(caller, Ok(Value::Topology(Topology::clone(cx.policy_topology()).into()).into()));
     }
 
     pub fn reconfigure(
@@ -184,12 +191,15 @@ impl Errands {
         topology: Topology,
     ) {
         let wanted = stamp(&topology);
-        if topology != **cx.topology() {
+        if cx.zone().is_placed() {
+            let reason = "a session on a placed container cannot change the topology";
+            return cx.finish(caller, Err(Error::Invalid(reason.into())));
+        } else if topology != **cx.cluster_topology() {
             let running = cx
                 .topology()
                 .moved_in(&topology)
                 .find(|&it| cx.testimony(it) != Testimony::Silent && cx.directory().is_up(it));
-            if let Err(reason) = cx.topology().check_successor(&topology) {
+            if let Err(reason) = cx.cluster_topology().check_successor(&topology) {
                 return cx.finish(caller, Err(Error::Invalid(reason)));
             } else if let Some(node) = running {
                 let reason = format!(

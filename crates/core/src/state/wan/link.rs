@@ -9,6 +9,7 @@ use plait_protocol::wire::wan::{Class, Demand, Ration};
 use plait_protocol::{Now, ms};
 
 use crate::state::pace::Meter;
+use crate::state::rationing;
 
 /// A node asks for enough to clear what waits in this many seconds.
 const HORIZON: f64 = 0.25;
@@ -73,6 +74,10 @@ pub struct Link {
     accounts: [Account; 4],
     /// In the order of [`Class::ALL`]. The shipper keeps them current.
     pub needs: [Need; 4],
+    /// What the nodes of this machine's other zones want. It reports the sum, and takes its part of the ration for that.
+    pub shared_with: Vec<[Demand; 4]>,
+    /// As of its last report.
+    reported_with: Vec<[Demand; 4]>,
     urgent: VecDeque<(Now, NodeId, Message, u64)>,
     urgent_bytes: u64,
     /// Bytes that readers at the far end have called overdue, and until when that counts.
@@ -165,7 +170,8 @@ impl Link {
     pub fn demands(&mut self, now: Now) -> [Demand; 4] {
         self.needs[Class::Urgent as usize].rationed = self.urgent_bytes;
         self.needs[Class::Urgent as usize].late = if now < self.late_reads.1 { self.late_reads.0 } else { 0 };
-        Class::ALL.map(|class| {
+        self.reported_with.clone_from(&self.shared_with);
+        for class in Class::ALL {
             let (account, need) = (&mut self.accounts[class as usize], self.needs[class as usize]);
             account.settle(now);
             let used = account.meter.per_second(now);
@@ -174,11 +180,21 @@ impl Link {
             let late = (need.late as f64 / LATE_HORIZON).min(used + FOOTHOLD);
             let wanted = used + rationed / HORIZON + late;
             account.reported = Demand { used: used as u64, wanted: wanted as u64, late: need.late > 0 };
-            account.reported
-        })
+        }
+        self.reported()
     }
 
     pub fn reported(&self) -> [Demand; 4] {
+        let add = |sum: Demand, it: Demand| Demand {
+            used: sum.used + it.used,
+            wanted: sum.wanted + it.wanted,
+            late: sum.late || it.late,
+        };
+        let own = self.own_demands();
+        std::array::from_fn(|class| self.reported_with.iter().map(|it| it[class]).fold(own[class], add))
+    }
+
+    pub fn own_demands(&self) -> [Demand; 4] {
         self.accounts.each_ref().map(|account| account.reported)
     }
 
@@ -191,14 +207,17 @@ impl Link {
     ) {
         for (class, account) in Class::ALL.into_iter().zip(&mut self.accounts) {
             account.settle(now);
+            let (wanted, sharers) = (account.reported.wanted, 1.0 + self.reported_with.len() as f64);
             let granted = |ration: &Ration| {
-                account.reported.wanted.min(ration.level.saturating_mul(class.weight())) as f64
-                    + ration.spare as f64
+                let others = self.reported_with.iter().map(|it| it[class as usize].wanted);
+                let claims = others.chain([wanted]).map(|it| (it, 1)).collect();
+                let level = rationing::level(ration.level.saturating_mul(class.weight()), claims);
+                wanted.min(level.unwrap_or(wanted)) as f64 + ration.spare as f64 / sharers
             };
             account.rate =
                 rations.clone().filter(|ration| ration.from <= class).map(granted).reduce(f64::min);
             let favoured = even_share.filter(|_| class <= Class::Light);
-            account.overdraft = favoured.map_or(0.0, |share| share as f64 * HORIZON);
+            account.overdraft = favoured.map_or(0.0, |share| share as f64 * HORIZON / sharers);
         }
     }
 }

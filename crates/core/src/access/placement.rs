@@ -1,0 +1,72 @@
+//! Keeps each session in the zone of its container.
+
+use plait_model::access::ANY_CONTAINER;
+use plait_model::topology::ZoneId;
+use plait_model::{Change, Container};
+use plait_protocol::Error;
+use plait_protocol::wire::client::{Op, Reply, ZoneChoice};
+
+use super::needs::{self, Need};
+use crate::state::context::Context;
+use crate::state::refusal::Refusal;
+
+/// Why the container cannot be used at this site.
+pub fn elsewhere(cx: &Context, container: &Container) -> String {
+    let (topology, here) = (cx.cluster_topology(), &cx.site().name);
+    let zone = topology.zone_of(container.as_str());
+    let sites = topology.site_names(zone);
+    match zone.is_placed() {
+        true => format!("the container {container} is placed at {sites}, and cannot be used at {here}"),
+        false => {
+            format!("{here} keeps only the containers that are placed there, and {container} is at {sites}")
+        }
+    }
+}
+
+/// What to tell a session that this node must not serve.
+pub fn dismissal(cx: &Context, container: &Container, choice: ZoneChoice) -> Option<Reply> {
+    let (topology, here) = (cx.cluster_topology(), cx.cluster_site());
+    let home = topology.zone_of(container.as_str());
+    let wanted = match choice {
+        ZoneChoice::Named(zone) => zone,
+        ZoneChoice::Since(ZoneId::DEFAULT) if home.is_placed() => {
+            return Some(Reply::Rejected(Error::Ended(format!(
+                "the container {container} is placed at {}, which its node did not know when it opened; open a new \
+                 session. `plait lost {container}` at {} has what this one wrote",
+                topology.site_names(home),
+                cx.site().name
+            ))));
+        }
+        // This node has yet to hear of the placement.
+        ZoneChoice::Since(zone) if zone.is_placed() && zone != home => return Some(Reply::Leave),
+        _ if container.as_str() == ANY_CONTAINER => topology.main_zone(here),
+        _ => home,
+    };
+    if wanted == cx.zone() {
+        None
+    } else if topology.id_in(wanted, here).is_some()
+        || (wanted.is_placed() && topology.zone(wanted).is_none())
+    {
+        Some(Reply::Leave)
+    } else if let ZoneChoice::Named(zone) = choice {
+        Some(Reply::Rejected(Error::Elsewhere(topology.site_names(zone))))
+    } else {
+        Some(Reply::Rejected(Error::Denied(elsewhere(cx, container))))
+    }
+}
+
+/// Outside its container's zone, a session can only delete what was taken there by mistake.
+pub fn check_write(cx: &Context, container: &Container, op: &Op) -> Result<(), Refusal> {
+    let topology = cx.cluster_topology();
+    if topology.zone_of(container.as_str()) != cx.zone() {
+        let only_deletes = op.edits.iter().all(|it| matches!(it.change, Change::Delete | Change::Dismiss(_)));
+        if op.payload.is_some() || op.snapshot || !only_deletes {
+            return Err(Refusal::anywhere(Error::Denied(elsewhere(cx, container))));
+        }
+    } else if topology.placement.pending.contains(container) && needs::of_op(op) != Need::Nothing {
+        return Err(Refusal::here(Error::Unavailable(format!(
+            "`plait admin place` has closed {container} to writes; if that was killed, run it again or run `plait admin apply`"
+        ))));
+    }
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! What may leave the site. Every message to another one passes here.
+//!
+//! A node that has missed a placement may take the container's writes into the default zone. But every connection
+//! [begins with its sender's topology](crate::Node::new_greeting), and lanes go only to those who ask. So by the time that a
+//! node ships, it has the placement of the asker, and leaves those writes out.
+
+use bytes::Bytes;
+use plait_model::batch::{Batch, owner};
+use plait_model::entry;
+use plait_model::topology::ZoneId;
+use plait_model::{LaneId, NodeId, Offset};
+use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::sweep::Sweep;
+
+use super::context::Context;
+
+/// The message as `to` may have it, if at all.
+pub fn fit_for(cx: &Context, to: NodeId, mut message: Message) -> Option<Message> {
+    if cx.cluster_topology().placement.zones.is_empty() {
+        return Some(message);
+    } else if cx.zone().is_placed() {
+        let is_topology = matches!(message, Message::Topology(_) | Message::Introduction(_));
+        return (is_topology || cx.topology().member(to).is_some()).then_some(message);
+    }
+    let is_placed = |container: &str| cx.cluster_topology().zone_of(container) != ZoneId::DEFAULT;
+    let redact = |bytes: &mut Bytes, lane: LaneId, start: Offset| {
+        let batch = Batch::reopen(bytes, lane, start).and_then(|batch| batch.without(is_placed)).ok()?;
+        *bytes = batch.bytes;
+        Some(batch.header.end())
+    };
+    match &mut message {
+        Message::Shipped { run, .. } => {
+            run.batches.iter_mut().try_fold(run.start, |start, bytes| redact(bytes, run.lane, start))?;
+        }
+        Message::Sweep(Sweep::Refill(refill)) => {
+            for (start, bytes) in &mut refill.batches {
+                redact(bytes, refill.lane, *start)?;
+            }
+        }
+        Message::ScannedEntries(feed) => {
+            let mut kept = Vec::new();
+            for entry in entry::decode_all(&feed.entries) {
+                let entry = entry.ok()?;
+                if entry.author().is_some() || !owner(entry.container, entry.path).is_some_and(is_placed) {
+                    entry.encode_into(&mut kept);
+                }
+            }
+            feed.entries = kept.into();
+        }
+        // Blocks are asked for by their records, which no other site gets.
+        _ => {}
+    }
+    Some(message)
+}
