@@ -257,6 +257,7 @@ impl<'a> Forger<'a> {
                     let end = it.maybe(|it| {
                         Ok(FileEnd {
                             last: it.key()?,
+                            through: it.key()?,
                             shortened: it.maybe(Self::key)?,
                             is_version: it.flag()?,
                             horizon: it.maybe(Self::key)?,

@@ -9,3 +9,5 @@ and its copy timed out with no reason, also once that site was retired.
 it fails after 2.5 s and says what an operator can do. That also covers a held-back rename of a dead site's bytes.
 
 **Test.** `the_copy_of_a_void_write_says_whether_its_bytes_are_out_of_reach_or_gone`.
+
+Seed 11000984 was the same case. The oracle now asks for the entry without its copy if the bytes were written at a destroyed site, and no other disk has them.

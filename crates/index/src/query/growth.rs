@@ -78,11 +78,9 @@ fn was_ended(now: Reader, before: Reader, name: &[u8]) -> Result<bool> {
 
 /// A place at or before the first new byte, or `None` if the file did more than grow.
 fn first_gain(now: Reader, before: Reader, name: &[u8], version: &Version) -> Result<Option<GrowthCursor>> {
-    let old = before.version(name)?;
-    if old.emptied != version.emptied && takes_other_bytes(now, before, name, version, &old)? {
-        return Ok(None);
-    }
-    let (Some(old), Some(new)) = (&old.state.inode, &version.state.inode) else { return Ok(None) };
+    let earlier = before.version(name)?;
+    let mut may_take_other_bytes = earlier.emptied != version.emptied;
+    let (Some(old), Some(new)) = (&earlier.state.inode, &version.state.inode) else { return Ok(None) };
     if old.put != new.put {
         return Ok(None);
     }
@@ -96,6 +94,9 @@ fn first_gain(now: Reader, before: Reader, name: &[u8], version: &Version) -> Re
         if record.is_in(&before.sight.view.cut) {
             // An old write at a fixed offset lands on the bytes of a late append below it.
             only_grew = gained == 0 || matches!(record.change, Change::Append { .. });
+            // A truncation may have seen only the new copy of an append that was sent twice.
+            may_take_other_bytes |= !version.emptied.is_empty()
+                && record.positions().any(|position| !before.sight.view.contains(position));
         } else {
             only_grew = edit.only_extends() && record.stencil.is_none();
             first.get_or_insert(record.key);
@@ -104,7 +105,9 @@ fn first_gain(now: Reader, before: Reader, name: &[u8], version: &Version) -> Re
         Ok(if only_grew { Continue(()) } else { Break(()) })
     })?;
     // The counts differ if a new delete or rename took away a write that the follower was shown.
-    let intact = only_grew && new.writes == old.writes + gained;
+    let intact = only_grew
+        && new.writes == old.writes + gained
+        && !(may_take_other_bytes && takes_other_bytes(now, before, name, version, &earlier)?);
     Ok(intact.then_some(GrowthCursor { key: first.unwrap_or(new.last), ..GrowthCursor::default() }))
 }
 
@@ -174,7 +177,7 @@ fn last_gains(
         };
         let counts = |record: &Record| is_gone(record, version, end.shortened);
         let mut gained =
-            gains(now, before, name, &*now.version_through(name, end.last)?, start, counts, decided_by)?;
+            gains(now, before, name, &*now.version_through(name, end.through)?, start, counts, decided_by)?;
         if let Growth::Grew { next: next @ None, .. } = &mut gained {
             *next = next_run(now, before, name, version, Some(end))?;
         }
@@ -329,7 +332,7 @@ fn first_run(
             },
         )?;
         if let Some((key, last)) = run.filter(|_| is_owed) {
-            let end = Some(FileEnd { last, shortened, is_version, horizon });
+            let end = Some(FileEnd { last, through: highest, shortened, is_version, horizon });
             return Ok(Some(GrowthCursor {
                 key,
                 skip: 0,

@@ -477,6 +477,17 @@ fn a_follower_goes_on_when_a_late_delete_ends_a_truncation_that_took_nothing() {
     run(2898355181535266460, Replica::in_memory(), |replica| replica.checkpoint_copy());
 }
 
+#[test]
+fn a_follower_gets_the_last_gains_that_lie_under_a_rename_that_it_has_seen() {
+    run(16408143752452690633, Replica::in_memory(), |replica| replica.checkpoint_copy());
+}
+
+#[test]
+fn a_follower_starts_over_when_a_truncation_has_seen_the_second_copy_of_an_append() {
+    run(7228273664671086243, Replica::in_memory(), |replica| replica.checkpoint_copy());
+    run(7228273664671086243, Replica::in_memory_tuned(rig::tiny()), |replica| replica.checkpoint_copy());
+}
+
 fn tunings() -> impl Strategy<Value = Tuning> {
     let roomy = Tuning { recent_bytes: 1 << 20, hot_rows: 4, map_pieces: 100, ..rig::tiny() };
     prop_oneof![
