@@ -101,14 +101,16 @@ fn print_each(mut values: impl Iterator<Item = Value>) -> Result<()> {
     Ok(out.flush()?)
 }
 
+/// Its time, user, site, action, bytes and path.
+pub fn cells(Changed { path, time, user, site, action, bytes }: &Changed) -> [String; 6] {
+    let change = if *action == Action::Leave { "rename away" } else { action.name() };
+    let [user, path] =
+        [user.as_deref().unwrap_or("-").as_bytes(), path.as_bytes()].map(|it| Escaped(it).to_string());
+    [times::format(*time), user, site.clone(), change.into(), bytes.to_string(), path]
+}
+
 fn print_table<'a>(changes: impl IntoIterator<Item = &'a Changed>) -> Result<()> {
-    let row = |Changed { path, time, user, site, action, bytes }: &Changed| {
-        let change = if *action == Action::Leave { "rename away" } else { action.name() };
-        let [user, path] =
-            [user.as_deref().unwrap_or("-").as_bytes(), path.as_bytes()].map(|it| Escaped(it).to_string());
-        [times::format(*time), user, site.clone(), change.into(), bytes.to_string(), path]
-    };
-    show::line(table(["TIME", "USER", "SITE", "CHANGE", "BYTES", "PATH"], changes.into_iter().map(row)))
+    show::line(table(["TIME", "USER", "SITE", "CHANGE", "BYTES", "PATH"], changes.into_iter().map(cells)))
 }
 
 fn describe(Changed { path, time, user, site, action, bytes }: &Changed) -> Value {

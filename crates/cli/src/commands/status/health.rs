@@ -18,6 +18,12 @@ use crate::show;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A node that knows a call to be hopeless says so within this time.
 const REFUSES_IN: Duration = Duration::from_secs(2);
+const START: &str =
+    "Start each node that is down. If one is gone for good, run `plait admin remove DIR NODE`.";
+const DECLARE: &str = "Bring back a node or a disk that has the data. If none is left, run `plait admin declare-lost DIR LANE`.";
+const REACH: &str =
+    "Check the link and that site's nodes. If it is gone for good, run `plait admin retire DIR SITE`.";
+const WAIT: &str = "Wait: the site mends this by itself.";
 const CLOSED: &str = "`plait admin retire` has closed it to writes; if that was killed, run it again or run `plait admin apply`";
 
 #[derive(clap::Args)]
@@ -40,6 +46,29 @@ pub struct Health {
     /// How long the site has for each answer
     #[arg(long, value_name = "TIME", default_value = "10", value_parser = parse_time)]
     timeout: Duration,
+}
+
+#[derive(Debug)]
+pub struct Problem {
+    pub what: String,
+    /// Empty if `what` has it.
+    pub remedy: &'static str,
+}
+
+impl Problem {
+    pub fn new(what: impl Into<String>, remedy: &'static str) -> Self {
+        Self { what: what.into(), remedy }
+    }
+}
+
+/// The worst come first.
+pub fn problems(status: &Status, topology: &Topology) -> impl Iterator<Item = Problem> {
+    let hidden = hidden_writes(status, topology).map(|what| Problem::new(what, ""));
+    failures(status, topology).into_iter().chain(hidden).chain(warnings(status, topology, &[]))
+}
+
+fn texts(problems: Vec<Problem>) -> Vec<String> {
+    problems.into_iter().map(|problem| problem.what).collect()
 }
 
 #[derive(Debug, Default)]
@@ -83,8 +112,8 @@ impl Health {
 
     fn judge(&self, status: &Status, topology: &Topology, is_stuck: bool) -> Result<Findings> {
         let mut findings = Findings {
-            failures: failures(status, topology),
-            warnings: warnings(status, topology, &self.without),
+            failures: texts(failures(status, topology)),
+            warnings: texts(warnings(status, topology, &self.without)),
         };
         let kind = if is_stuck { &mut findings.failures } else { &mut findings.warnings };
         kind.extend(hidden_writes(status, topology));
@@ -124,13 +153,13 @@ fn writable_machines(status: &Status, topology: &Topology) -> usize {
 }
 
 /// What keeps a job at this site from writing or from reading.
-fn failures(status: &Status, topology: &Topology) -> Vec<String> {
+fn failures(status: &Status, topology: &Topology) -> Vec<Problem> {
     if let Some(waiting) = status.waiting {
-        return vec![format!("it gives no views: {waiting}")];
+        return vec![Problem::new(format!("it gives no views: {waiting}"), "")];
     } else if topology.site_named(&status.site).is_some_and(|site| topology.closed.contains(&site.id)) {
-        return vec![CLOSED.into()];
+        return vec![Problem::new(CLOSED, "")];
     } else if !status.publishing {
-        return vec!["it publishes no cuts, which takes a majority of its nodes".into()];
+        return vec![Problem::new("it publishes no cuts, which takes a majority of its nodes", START)];
     }
     let up = || status.nodes.iter().filter(|node| node.up);
     // While the index is split anew, either layout will do.
@@ -138,14 +167,19 @@ fn failures(status: &Status, topology: &Topology) -> Vec<String> {
         up().flat_map(|node| &node.ready_shards).flat_map(|it| it.parse()).collect();
     let is_whole = |shard: &ShardId| ShardId::all(shard.of).all(|other| ready.contains(&other));
     let checks = [
-        (writable_machines(status, topology) < 2, "fewer than two machines can take writes"),
-        (!ready.iter().any(is_whole), "part of its index has no ready replica"),
+        (
+            writable_machines(status, topology) < 2,
+            "fewer than two machines can take writes",
+            "Start more nodes, or make room on their disks.",
+        ),
+        (!ready.iter().any(is_whole), "part of its index has no ready replica", START),
         (
             status.floor.unreached,
             "it serves no reads until it has the cluster's older data, or that is declared lost",
+            DECLARE,
         ),
     ];
-    checks.into_iter().filter(|check| check.0).map(|check| check.1.into()).collect()
+    checks.into_iter().filter(|check| check.0).map(|check| Problem::new(check.1, check.2)).collect()
 }
 
 /// What fails while silent nodes may hide a write, and how to end that.
@@ -156,7 +190,7 @@ fn hidden_writes(status: &Status, topology: &Topology) -> Option<String> {
     Some(format!("locks, new names and `plait flush` fail while a silent node {nodes} ({cure})"))
 }
 
-fn warnings(status: &Status, topology: &Topology, without: &[String]) -> Vec<String> {
+fn warnings(status: &Status, topology: &Topology, without: &[String]) -> Vec<Problem> {
     let draining = status.nodes.iter().filter(|node| node.state == MemberState::Draining);
     let has_none_to_spare = writable_machines(status, topology) < 3;
     let down =
@@ -165,24 +199,31 @@ fn warnings(status: &Status, topology: &Topology, without: &[String]) -> Vec<Str
     let silent = status.links.iter().filter(|link| !link.reachable).map(|link| &link.site);
     let (short, gone) =
         (status.short_of_copies_bytes, status.gone_bytes.saturating_sub(status.declared_bytes));
+    let started = status.nodes.iter().filter(|node| node.up && node.in_doubt).map(|node| &node.name);
+    let is_cut_off = !status.links.is_empty() && status.links.iter().all(|link| !link.reachable);
     let warnings = [
-        listed("down", down.collect()),
-        listed("silent since another site restarted or was retired", status.unheard.iter().collect()),
-        listed(
-            "just started",
-            status.nodes.iter().filter(|it| it.up && it.in_doubt).map(|it| &it.name).collect(),
+        (listed("down", down.collect()), START),
+        (
+            listed("silent since another site restarted or was retired", status.unheard.iter().collect()),
+            START,
         ),
-        listed("full", full.collect()),
-        listed("draining", draining.map(|node| &node.name).collect()).filter(|_| has_none_to_spare),
-        listed("not heard", silent.collect()),
-        (!status.links.is_empty() && status.links.iter().all(|link| !link.reachable))
-            .then(|| "flushes fail until it hears another site".into()),
-        (short > 0).then(|| format!("{} short of copies", ByteSize(short))),
-        (!status.index_complete).then(|| "the index is short of replicas".into()),
-        (!status.missing.is_empty()).then(|| "no node in reach holds some of the data".into()),
-        (gone > 0).then(|| format!("{} of files are on no disk", ByteSize(gone))),
+        (listed("just started", started.collect()), WAIT),
+        (
+            listed("full", full.collect()),
+            "Find what to delete with `plait du`, or add a node with `plait grow`.",
+        ),
+        (
+            listed("draining", draining.map(|node| &node.name).collect()).filter(|_| has_none_to_spare),
+            "Add a node, or run `plait admin undrain DIR NODE`.",
+        ),
+        (listed("not heard", silent.collect()), REACH),
+        (is_cut_off.then(|| "flushes fail until it hears another site".into()), REACH),
+        ((short > 0).then(|| format!("{} short of copies", ByteSize(short))), WAIT),
+        ((!status.index_complete).then(|| "the index is short of replicas".into()), WAIT),
+        ((!status.missing.is_empty()).then(|| "no node in reach holds some of the data".into()), DECLARE),
+        ((gone > 0).then(|| format!("{} of files are on no disk", ByteSize(gone))), DECLARE),
     ];
-    warnings.into_iter().flatten().collect()
+    warnings.into_iter().filter_map(|(what, remedy)| Some(Problem::new(what?, remedy))).collect()
 }
 
 fn listed(what: &str, names: Vec<&String>) -> Option<String> {
@@ -220,7 +261,7 @@ mod tests {
         status.nodes[2].has_room = false;
         assert!(failures(&status, &on_machines(["a", "b", "c"])).is_empty());
         assert_eq!(
-            failures(&status, &on_machines(["a", "a", "c"])),
+            texts(failures(&status, &on_machines(["a", "a", "c"]))),
             ["fewer than two machines can take writes"]
         );
     }
@@ -239,7 +280,9 @@ mod tests {
     fn bytes_that_are_declared_lost_raise_no_warning() {
         let warns = |declared_bytes| {
             let status = Status { gone_bytes: 9, declared_bytes, ..healthy(3) };
-            warnings(&status, &on_machines(["a", "b", "c"]), &[]).iter().any(|it| it.contains("on no disk"))
+            warnings(&status, &on_machines(["a", "b", "c"]), &[])
+                .iter()
+                .any(|it| it.what.contains("on no disk"))
         };
         assert!(warns(8) && !warns(9));
     }
@@ -251,6 +294,6 @@ mod tests {
         status.nodes[2].ready_shards.push("1-of-2".into());
         assert!(failures(&status, &topology).is_empty());
         status.nodes[2].up = false;
-        assert_eq!(failures(&status, &topology), ["part of its index has no ready replica"]);
+        assert_eq!(texts(failures(&status, &topology)), ["part of its index has no ready replica"]);
     }
 }

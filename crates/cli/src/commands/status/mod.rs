@@ -1,5 +1,6 @@
 //! The commands that look at a site: `plait status`, `health`, `metrics` and `cut`.
 
+mod console;
 mod floor;
 mod health;
 mod live;
@@ -43,6 +44,8 @@ pub enum Command {
     Health(health::Health),
     /// Print a node's Prometheus metrics
     Metrics(metrics::Metrics),
+    /// Serve a read-only page with the site's state and its files, for a browser on this machine
+    Console(console::Console),
 }
 
 impl Command {
@@ -66,6 +69,7 @@ impl Command {
                 let status = opening.open(config, ANY_CONTAINER).await?.full_status().await?;
                 show::line(describe.map_or_else(|| serde_json::to_string(&status), |it| Ok(it(&status)))?)
             }
+            Self::Console(console) => console.run(config).await,
             Self::Health(health) => health.run(config).await,
             Self::Metrics(metrics) => metrics.run(config).await,
         }

@@ -10,6 +10,7 @@ use crate::show::{self, Escaped, table};
 
 /// A larger site lists only the nodes that need attention.
 const ROWS: usize = 10;
+pub const SEE_LOST: &str = "`plait lost CONTAINER` lists the writes that do not show, and copies them out.";
 
 /// What matters most comes first, in case the terminal is short. With `all`, no list is cut.
 pub fn describe(status: &Status, all: bool) -> String {
@@ -94,9 +95,8 @@ pub fn describe(status: &Status, all: bool) -> String {
     if status.declared_bytes > 0 {
         parts.push(format!("DECLARED LOST: {} that writes still name", ByteSize(status.declared_bytes)));
     }
-    let logs = status.stranded.len() + status.dropped.len() + status.unshown.len();
-    if void.len() + unsaved.len() + logs > 0 || status.declared_bytes > 0 {
-        parts.push("`plait lost CONTAINER` lists the writes that do not show, and copies them out.".into());
+    if may_have_lost_writes(status) {
+        parts.push(SEE_LOST.into());
     }
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     if nodes.len() > most {
@@ -111,6 +111,12 @@ pub fn describe(status: &Status, all: bool) -> String {
     }
     parts.push(floor::describe(&status.floor));
     parts.join("\n\n")
+}
+
+pub fn may_have_lost_writes(status: &Status) -> bool {
+    let files: usize = [&status.voided, &status.unsaved].into_iter().flatten().map(Vec::len).sum();
+    files + status.stranded.len() + status.dropped.len() + status.unshown.len() > 0
+        || status.declared_bytes > 0
 }
 
 fn voided(Voided { container, path, writes, time, .. }: &Voided) -> [String; 3] {
@@ -165,7 +171,7 @@ fn state(node: &NodeStatus) -> String {
     state
 }
 
-fn node(node: &NodeStatus) -> [String; 6] {
+pub fn node(node: &NodeStatus) -> [String; 6] {
     let building = node.building_shards.iter().map(|shard| format!("{shard}(building)"));
     let shards: Vec<_> = node.ready_shards.iter().cloned().chain(building).collect();
     let bytes = |bytes| if node.up { ByteSize(bytes).to_string() } else { "-".into() };
@@ -173,7 +179,7 @@ fn node(node: &NodeStatus) -> [String; 6] {
     [node.name.clone(), node.address.clone(), state(node), held, free, shards.join(" ")]
 }
 
-fn link(link: &LinkStatus) -> [String; 5] {
+pub fn link(link: &LinkStatus) -> [String; 5] {
     let state = match link.silent_s {
         _ if link.reachable => "up".into(),
         Some(silent) => format!("SILENT for {silent:.0} s"),
