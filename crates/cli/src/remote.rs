@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::{OsStringValueParser, TypedValueParser, ValueParser, ValueParserFactory};
-use plait_client::{Moment, Options, Path, Reader, Session, Token, View};
+use plait_client::{Moment, Options, Path, Reader, Session, Token, Views};
 use plait_model::Container;
 pub use plait_model::access::ANY_CONTAINER;
 use plait_model::path::NameError;
@@ -124,14 +124,14 @@ pub struct Opening {
 impl Opening {
     pub async fn open(&self, config: &ClientConfig, container: impl Display) -> Result<Session> {
         let options = Options { early: self.early, report_arrival, ..options(self.timeout) };
-        let after = self.after.map(|token| (token, self.timeout));
+        let after = self.after.clone().map(|token| (token, self.timeout));
         Ok(Session::connect_after(config, &container.to_string(), options, after).await?)
     }
 
     /// Fixes the view `cut`, or else the present one.
-    pub async fn view(&self, session: &Session, cut: Option<View>) -> Result<Reader> {
+    pub async fn view(&self, session: &Session, cut: Option<Views>) -> Result<Reader> {
         Ok(match cut {
-            Some(cut) => session.view_at(cut, self.timeout).await?,
+            Some(cut) => session.view_at(session.view_in(cut)?, self.timeout).await?,
             None => session.view().await?,
         })
     }
@@ -170,7 +170,7 @@ impl When {
 pub struct Reading {
     /// Read at this cut, which `plait cut` printed at any site
     #[arg(long, value_name = "CUT", conflicts_with = "at")]
-    cut: Option<View>,
+    cut: Option<Views>,
     #[command(flatten)]
     when: When,
     #[command(flatten)]

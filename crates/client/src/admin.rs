@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
-use plait_model::access::Policy;
+use futures::future::join_all;
+use plait_model::access::{ANY_CONTAINER, Policy};
 use plait_model::lost::UNSAVED;
-use plait_model::status::{Inventory, Status};
+use plait_model::status::{Inventory, Placed, Status};
+use plait_model::topology::ZoneId;
 use plait_model::{LaneId, Offset, SiteId, Topology};
 use plait_protocol::wire::client::{At, Call, Read, Value};
 
 use crate::port::{Machine, unexpected};
 use crate::{Quota, Result, Session, Usage};
+
+const PATIENCE: Duration = Duration::from_secs(1);
 
 impl Session {
     pub async fn status(&self) -> Result<Status> {
@@ -29,9 +33,31 @@ impl Session {
     }
 
     /// The status with the void writes, unsaved files and conflicts, which only the index knows.
-    /// It does not wait for a site that is in trouble.
+    /// It does not wait for a site that is in trouble. On a container that is not placed, it covers the placed ones too.
     pub async fn full_status(&self) -> Result<Status> {
-        const PATIENCE: Duration = Duration::from_secs(1);
+        let mut status = self.status_with_index().await?;
+        let ask = |placed: &Placed| self.status_in(placed.is_here.then_some(placed.placement));
+        let zones = join_all(Vec::from_iter(status.placed.iter().map(ask))).await;
+        if status.placed_only {
+            status.unflushed_bytes = 0;
+        } else if status.publishing && !status.placed.is_empty() {
+            let misplaced = tokio::time::timeout(PATIENCE, self.misplaced(&status.placed)).await;
+            status.misplaced = misplaced.into_iter().flatten().flatten().collect();
+        }
+        for (at, zone) in zones.into_iter().enumerate() {
+            status.caught_up &= zone.is_some() || !status.placed[at].is_here;
+            status.placed[at].status.clone_from(&zone);
+            zone.into_iter().for_each(|zone| status.absorb(zone));
+        }
+        Ok(status)
+    }
+
+    async fn status_in(&self, zone: Option<ZoneId>) -> Option<Status> {
+        let session = self.visit(zone?, ANY_CONTAINER, self.0.timeout.min(10 * PATIENCE)).await.ok()??;
+        session.status_with_index().await.ok()
+    }
+
+    async fn status_with_index(&self) -> Result<Status> {
         let mut status = self.status().await?;
         if status.publishing && status.waiting.is_none() {
             let ask = |read| self.port().call(Call::Read { at: At::Latest, read }, PATIENCE);
@@ -114,7 +140,12 @@ impl Session {
         }
     }
 
-    /// The topology that the home node holds.
+    /// Adds to the home node's policy. From a placed container's, that spreads only to the sites which keep it.
+    pub async fn amend(&self, amendment: Policy) -> Result<()> {
+        self.call(Call::Amend(amendment)).await.map(drop)
+    }
+
+    /// The topology that the home node holds. For a placed container, it has only the sites which keep that.
     pub async fn topology(&self) -> Result<Topology> {
         match self.call(Call::Topology).await?.value {
             Value::Topology(topology) => Ok(*topology),

@@ -44,7 +44,22 @@ impl Session {
         timeout: Duration,
         report: impl Fn(Duration, u64),
     ) -> Result<()> {
-        let Some(position) = token.position else { return Ok(()) };
+        let report = &report;
+        for position in token.positions_in(self.zone()) {
+            self.await_arriving(position, timeout, report).await?;
+        }
+        self.await_foreign(token, |session, position| async move {
+            session.await_arriving(position, timeout, report).await
+        })
+        .await
+    }
+
+    async fn await_arriving(
+        &self,
+        position: Position,
+        timeout: Duration,
+        report: &impl Fn(Duration, u64),
+    ) -> Result<()> {
         let (began, pause) = (Instant::now(), LOOK_EVERY.min(timeout / 4));
         let stalled = async {
             let (mut moved, mut before) = (began, BTreeMap::new());
@@ -64,7 +79,7 @@ impl Session {
                 "this site did not show the token's writes within {timeout:?}, and none of them arrived in that time"
             )))
         };
-        let shown = self.wait_for(token, Duration::MAX);
+        let shown = self.await_position(position, Duration::MAX);
         let (Either::Left((result, _)) | Either::Right((result, _))) =
             select(std::pin::pin!(shown), std::pin::pin!(stalled)).await;
         result

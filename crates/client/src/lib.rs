@@ -48,6 +48,7 @@ mod unsaved;
 mod walk;
 mod watch;
 mod write;
+mod zones;
 
 pub use append::Appender;
 pub use bytes::Bytes;
@@ -63,7 +64,7 @@ pub use plait_model::access::{Quota, SessionKey, Usage};
 pub use plait_model::lost::Form;
 pub use plait_model::query::{Event, Share, Stat};
 pub use plait_model::snapshot::Snapshot;
-pub use plait_model::text::Token;
+pub use plait_model::text::{Token, Views};
 pub use plait_model::{Attrs, Kind, Meta, Path, View};
 pub use plait_net::config::ClientConfig;
 pub use plait_protocol::Error;

@@ -1,5 +1,6 @@
 //! Writes that are stored and do not show: listing, reading and dismissing them.
 
+mod misplaced;
 mod reasons;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -7,13 +8,14 @@ use std::collections::{BTreeMap, VecDeque};
 use futures::{StreamExt, stream};
 use plait_model::lost::{Dismissal, Form, Gaps, Group, Hidden, Id, LostQuery};
 use plait_model::status::Status;
+use plait_model::topology::ZoneId;
 use plait_model::{Change, LaneId, LogId, Path, Time, View, limits};
 use plait_protocol::Error;
 use plait_protocol::wire::client::{At, Call, Content, Read, Value};
 
 use self::reasons::Reasons;
 use crate::port::unexpected;
-use crate::{Download, Pending, Reader, Result, Session};
+use crate::{Download, Listing, Pending, Reader, Result, Session};
 
 /// One session's writes to one path that do not show.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +35,8 @@ pub struct LostWrite {
     pub log: (LaneId, LogId),
     record: Path,
     pub group: Group,
+    zone: ZoneId,
+    is_misplaced_file: bool,
 }
 
 /// A container's lost writes at one view, which it leases: unsaved files, the latest first, and then the others by path.
@@ -43,6 +47,10 @@ pub struct LostWrites {
     next: Option<LostQuery>,
     reasons: Reasons,
     gaps: Gaps,
+    /// Then the files, if the container belongs in another zone.
+    files: Option<Listing>,
+    /// Then what the default zone has, if the container is placed.
+    misplaced: Option<Box<LostWrites>>,
 }
 
 fn gaps(status: &Status) -> Gaps {
@@ -58,6 +66,13 @@ async fn ask(reader: &Reader, view: &View, query: LostQuery) -> Result<Value> {
 impl LostWrites {
     /// The next entries; none at the end.
     pub async fn next_page(&mut self) -> Result<Vec<LostWrite>> {
+        match (self.next_own_page().await?, &mut self.misplaced) {
+            (page, Some(misplaced)) if page.is_empty() => misplaced.next_own_page().await,
+            (page, _) => Ok(page),
+        }
+    }
+
+    async fn next_own_page(&mut self) -> Result<Vec<LostWrite>> {
         while let Some(query) = self.next.clone() {
             let Value::Lost(pages) = ask(&self.reader, &self.view, query.clone()).await? else {
                 return Err(unexpected());
@@ -72,6 +87,13 @@ impl LostWrites {
             };
             if !writes.is_empty() {
                 return Ok(writes);
+            }
+        }
+        while let Some(files) = &mut self.files
+            && let Some(stat) = files.next().await?
+        {
+            if let Some(write) = misplaced::describe(&self.reader, stat).await? {
+                return Ok(vec![write]);
             }
         }
         Ok(Vec::new())
@@ -116,7 +138,20 @@ impl LostWrites {
                 (hidden.id(), hidden);
             let (path, log) =
                 (unsaved.map_or(record.clone(), |(path, _)| path), (position.lane, position.log));
-            writes.push(LostWrite { id, path, user: None, time, why, form, size, log, record, group });
+            writes.push(LostWrite {
+                id,
+                path,
+                user: None,
+                time,
+                why,
+                form,
+                size,
+                log,
+                record,
+                group,
+                zone: self.reader.session().zone(),
+                is_misplaced_file: false,
+            });
         }
         let logs: Vec<_> = writes.iter().map(|write| write.log).collect();
         let users = self.reader.authors(logs.into_iter()).await?;
@@ -126,9 +161,15 @@ impl LostWrites {
 
     /// Streams the copy of one of these. It has the mode of a late file, since the original may have been private.
     pub async fn download(&self, write: &LostWrite) -> Result<Download> {
+        let lost = self.misplaced.as_deref().filter(|_| write.zone == ZoneId::DEFAULT).unwrap_or(self);
+        if write.is_misplaced_file {
+            let mut file = lost.reader.download(&write.path, 0, None).await?;
+            (file.stat.kind, file.stat.mode) = (plait_model::Kind::File, plait_model::late::MODE);
+            return Ok(file);
+        }
         let (reader, view, LostWrite { record, group, path, time, .. }) =
-            (self.reader.clone(), self.view.clone(), write.clone());
-        let (len, gaps) = (limits::REPLY as u64, self.gaps.clone());
+            (lost.reader.clone(), lost.view.clone(), write.clone());
+        let (len, gaps) = (limits::REPLY as u64, lost.gaps.clone());
         let read = move |offset| {
             let query = LostQuery::Bytes { record: record.clone(), group, offset, len, gaps: gaps.clone() };
             let (reader, view) = (reader.clone(), view.clone());
@@ -163,6 +204,16 @@ impl Session {
     /// Lists the container's lost writes, as of all that the site has published. Each shard reads all that it has of the
     /// container.
     pub async fn lost(&self) -> Result<LostWrites> {
+        let mut lost = self.lost_in_its_zone().await?;
+        if let Some(session) = self.in_default_zone().await?
+            && !session.site_is_waiting().await?
+        {
+            lost.misplaced = Some(session.lost_by_placement().await?.into());
+        }
+        Ok(lost)
+    }
+
+    async fn lost_in_its_zone(&self) -> Result<LostWrites> {
         if self.is_snapshot() {
             return Err(Error::Invalid("a snapshot has no lost writes; name its container".into()));
         } else if self.is_early() {
@@ -174,21 +225,43 @@ impl Session {
         let (reader, next) = (self.view().await?, Some(LostQuery::Unsaved { after: None }));
         let view = reader.view().cloned().ok_or_else(unexpected)?;
         let status = self.status().await?;
-        Ok(LostWrites { reader, view, next, gaps: gaps(&status), reasons: status.into() })
+        Ok(LostWrites {
+            reader,
+            view,
+            next,
+            gaps: gaps(&status),
+            reasons: status.into(),
+            files: None,
+            misplaced: None,
+        })
     }
 
     /// Takes them off the list at every site, but for writes that are later than their ids. The bytes of unsaved files and
     /// void writes are then freed.
     pub async fn dismiss(&self, writes: &[LostWrite]) -> Result<()> {
+        let (own, misplaced): (Vec<_>, Vec<_>) = writes.iter().partition(|it| it.zone == self.zone());
+        if !misplaced.is_empty()
+            && let Some(session) = self.in_default_zone().await?
+        {
+            session.dismiss_in_its_zone(misplaced).await?;
+            session.close().await?;
+        }
+        self.dismiss_in_its_zone(own).await
+    }
+
+    async fn dismiss_in_its_zone(&self, writes: Vec<&LostWrite>) -> Result<()> {
         const IN_FLIGHT: usize = 1024;
         let mut queued = VecDeque::<Pending>::new();
-        for &LostWrite { ref record, group, time, id, .. } in writes {
+        for &LostWrite { ref record, group, time, id, is_misplaced_file, .. } in writes {
             if queued.len() == IN_FLIGHT
                 && let Some(oldest) = queued.pop_front()
             {
                 oldest.await?;
             }
-            let change = Change::Dismiss(Dismissal { group, through: id.through.min(time) }.into());
+            let change = match is_misplaced_file {
+                true => Change::Delete,
+                false => Change::Dismiss(Dismissal { group, through: id.through.min(time) }.into()),
+            };
             queued.push_back(self.start_change(record, change).await?);
         }
         for pending in queued {

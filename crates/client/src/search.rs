@@ -86,7 +86,17 @@ impl Reader {
 
 impl Session {
     /// The containers that have been written to, and that the credentials may read.
+    /// The session must be on one that is not placed. Those that are placed only at other sites are left out.
     pub async fn containers(&self) -> Result<BTreeSet<Container>> {
+        let (mut all, topology) = futures::try_join!(self.containers_in_its_zone(), self.topology())?;
+        all.retain(|container| topology.zone_of(container.as_str()) == self.zone());
+        for zone in self.placed_zones().await? {
+            all.extend(zone.containers_in_its_zone().await?);
+        }
+        Ok(all)
+    }
+
+    pub(crate) async fn containers_in_its_zone(&self) -> Result<BTreeSet<Container>> {
         match self.latest().ask_at_its_view(Read::Containers).await? {
             Value::Containers(all) => Ok(all.into_iter().collect()),
             _ => Err(unexpected()),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use plait_model::access::SessionKey;
 use plait_model::snapshot::ContainerAt;
 use plait_model::text::Token;
-use plait_model::{Container, Cut, Deps, SessionId, View};
+use plait_model::{Container, Cut, Deps, Position, SessionId, View};
 use plait_net::config::ClientConfig;
 use plait_protocol::session::{Draft, Horizon, Lease, Past, Series};
 use plait_protocol::wire::client::{At, Call, Read};
@@ -59,6 +59,8 @@ pub(crate) struct Inner {
     pub gate: crate::gate::Gate,
     pub trees: crate::locks::Trees,
     pub container: Container,
+    /// Unless the caller supplies its messages.
+    pub config: OnceLock<ClientConfig>,
     /// The name and the view of the snapshot that it was opened on.
     pub snapshot: OnceLock<(String, View)>,
 }
@@ -88,12 +90,8 @@ impl Session {
         options: Options,
         after: Option<(Token, Duration)>,
     ) -> Result<Self> {
-        let (epoch, ContainerAt { container, snapshot }) = (Instant::now(), container.parse()?);
-        let (key, clock) = (SessionKey(rand::random()), move || epoch.elapsed());
-        let report = options.report_arrival;
-        let (port, opening) = Self::on_host(link::host_name(), key, container.as_str(), options, clock)?;
-        tokio::spawn(link::run(port, config.clone()));
-        let session = opening.await?;
+        let (ContainerAt { container, snapshot }, report) = (container.parse()?, options.report_arrival);
+        let session = Self::open(config, container.as_str(), options).await?;
         if let Some((token, timeout)) = after {
             session.wait_while_arriving(&token, timeout, report).await?;
         }
@@ -104,6 +102,14 @@ impl Session {
             session.0.snapshot.get_or_init(|| (name, view));
         }
         Ok(session)
+    }
+
+    pub(crate) async fn open(config: &ClientConfig, container: &str, options: Options) -> Result<Self> {
+        let epoch = Instant::now();
+        let (key, clock) = (SessionKey(rand::random()), move || epoch.elapsed());
+        let (port, opening) = Self::on_host(link::host_name(), key, container, options, clock)?;
+        tokio::spawn(link::run(port, config.clone()));
+        opening.await.inspect(|session| _ = session.0.config.get_or_init(|| config.clone()))
     }
 
     /// Opens a session whose messages and time the caller supplies through the [`Port`]. It takes nothing
@@ -137,6 +143,7 @@ impl Session {
                 gate: Default::default(),
                 trees: Default::default(),
                 container,
+                config: OnceLock::new(),
                 snapshot: OnceLock::new(),
             }),
             Manner::default(),
@@ -239,7 +246,7 @@ impl Session {
     }
 
     /// Waits until the acknowledged log has all writes so far, and depends on all that the session has seen.
-    async fn name_past(&self, timeout: Duration) -> Result<()> {
+    pub(crate) async fn name_past(&self, timeout: Duration) -> Result<()> {
         if self.port().inspect(Machine::has_unnamed_reads) {
             // An empty operation takes over the dependencies of a write before it that is refused.
             self.0.gate.pass(Draft::default(), |empty| self.queue_now([empty], timeout)).await.await?;
@@ -252,12 +259,25 @@ impl Session {
     /// Names all that the session has written and seen.
     pub async fn token(&self) -> Result<Token> {
         self.name_past(self.0.timeout).await?;
+        self.shorten_foreign().await?;
         Ok(self.port().inspect(Machine::token))
     }
 
-    /// Makes later views include what `token` names, and later writes depend on it.
+    /// Makes later views include what `token` names, and later writes depend on it. Of containers with another
+    /// placement, it waits for those that the site keeps, and no write depends on them.
     pub async fn wait_for(&self, token: &Token, timeout: Duration) -> Result<()> {
-        let Some(position) = token.position else { return Ok(()) };
+        let deadline = self.port().now().saturating_add(timeout);
+        let left = || deadline.saturating_sub(self.port().now());
+        for position in token.positions_in(self.zone()) {
+            self.await_position(position, timeout).await?;
+        }
+        self.await_foreign(token, |session, position| async move {
+            session.await_position(position, left()).await
+        })
+        .await
+    }
+
+    pub(crate) async fn await_position(&self, position: Position, timeout: Duration) -> Result<()> {
         let call = self.visibility_call(Deps { positions: vec![position], whole: None });
         self.await_shown(call, "the token's writes", timeout).await
     }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use plait_client::Session;
+use plait_model::access::ANY_CONTAINER;
 use plait_model::{NodeId, Topology};
 use plait_net::config::ClientConfig;
 use plait_net::tls::Dialer;
@@ -18,8 +19,6 @@ const ATTEMPT: Duration = Duration::from_secs(10);
 const STARTING: Duration = Duration::from_secs(120);
 /// How long nodes that have just started get to become witnesses.
 const WITNESSING: Duration = Duration::from_secs(5);
-/// Only ever read, so it never comes to exist.
-const CONTAINER: &str = "plait-dev";
 
 /// Runs `work` on a thread of its own, so that the caller may be inside a runtime or not.
 fn ask<T: Send>(work: impl Future<Output = Result<T>> + Send) -> Result<T> {
@@ -37,33 +36,41 @@ pub fn greet(client: &ClientConfig, node: NodeId, address: &str) -> Result<()> {
 /// Succeeds if the site answers a read and hears every other site. Unless `linked`, it may wait for them instead.
 pub fn serves(client: &ClientConfig, linked: bool) -> Result<()> {
     ask(async {
-        let session = Session::connect(client, CONTAINER).await?;
-        let mut status = session.status().await?;
-        if let Some(waiting) = status.waiting {
-            ensure!(!linked, "{waiting}");
-            return Ok(());
-        }
-        session.latest().stat_many(["probe"]).await?;
-        for link in &status.links {
-            ensure!(link.reachable || !linked, "it does not hear {}", link.site);
-        }
-        // Until then the site cannot do without any machine. Lost data or full disks can put that off for good.
-        let deadline = Instant::now() + WITNESSING;
-        while status.nodes.iter().all(|node| node.up)
-            && status.nodes.iter().any(|node| node.in_doubt)
-            && status.missing.is_empty()
-            && Instant::now() < deadline
-        {
-            tokio::time::sleep(POLL).await;
-            status = session.status().await?;
+        let session = Session::connect(client, ANY_CONTAINER).await?;
+        serves_in(&session, linked).await?;
+        for zone in session.placed_zones().await? {
+            serves_in(&zone, linked).await?;
         }
         Ok(())
     })
 }
 
+async fn serves_in(session: &Session, linked: bool) -> Result<()> {
+    let mut status = session.status().await?;
+    if let Some(waiting) = status.waiting {
+        ensure!(!linked, "{waiting}");
+        return Ok(());
+    }
+    session.latest().stat_many(["probe"]).await?;
+    for link in &status.links {
+        ensure!(link.reachable || !linked, "it does not hear {}", link.site);
+    }
+    // Until then the site cannot do without any machine. Lost data or full disks can put that off for good.
+    let deadline = Instant::now() + WITNESSING;
+    while status.nodes.iter().all(|node| node.up)
+        && status.nodes.iter().any(|node| node.in_doubt)
+        && status.missing.is_empty()
+        && Instant::now() < deadline
+    {
+        tokio::time::sleep(POLL).await;
+        status = session.status().await?;
+    }
+    Ok(())
+}
+
 /// The topology that the site's nodes follow.
 pub fn topology(client: &ClientConfig) -> Result<Topology> {
-    ask(async { Ok(Session::connect(client, CONTAINER).await?.topology().await?) })
+    ask(async { Ok(Session::connect(client, ANY_CONTAINER).await?.topology().await?) })
 }
 
 /// Waits until `daemon` passes `probe`. Unless `started`, it may be down or dying, and is started once.

@@ -139,10 +139,13 @@ pub struct Hidden {
 
 impl Hidden {
     pub fn id(&self) -> Id {
-        Id {
-            group: xxhash_rust::xxh3::xxh3_64(&codec::encode(&(&self.record, self.group))),
-            through: self.time,
-        }
+        Id::of(&self.record, self.group, self.time)
+    }
+}
+
+impl Id {
+    pub fn of(record: &Path, group: Group, through: Time) -> Self {
+        Self { group: xxhash_rust::xxh3::xxh3_64(&codec::encode(&(record, group))), through }
     }
 }
 

@@ -1,6 +1,7 @@
 //! One site's account of itself and of the others, as its cutter sees them.
 
 pub mod inventory;
+mod placed;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use self::inventory::{Holdings, Inventory};
+pub use self::placed::Placed;
 pub use self::witness::Testimony;
 use crate::query::Voided;
 use crate::topology::MemberState;
@@ -68,6 +70,11 @@ pub struct Status {
     /// Whether every shard of the topology's layout has two ready replicas on active nodes.
     pub index_complete: bool,
     pub floor: FloorStatus,
+    /// The site keeps only the containers that are placed there.
+    pub placed_only: bool,
+    pub placed: Vec<Placed>,
+    /// The placed containers whose writes the site took while it did not know that. A client adds them.
+    pub misplaced: Vec<String>,
 }
 
 impl Status {

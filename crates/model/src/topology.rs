@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::placement::{MOST_ZONES_AT_A_SITE, Membership, MembershipState, Placement, Zone, ZoneId};
+pub use self::placement::{
+    MOST_ZONES_AT_A_SITE, Membership, MembershipState, Placement, Zone, ZoneId, room_needed, usable_room,
+};
 use crate::wan::Wan;
 use crate::{LaneId, NodeId, Offset, SiteId, Time};
 

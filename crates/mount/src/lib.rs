@@ -122,8 +122,8 @@ impl Mount {
         }
         let Options { timeout, report_arrival, .. } = options;
         let waiting = |timeout| plait_client::Options { timeout, report_arrival, ..Default::default() };
-        let after = options.after.map(|token| (token, timeout));
-        let connect = |timeout| Session::connect_after(config, container, waiting(timeout), after);
+        let after = options.after.clone().map(|token| (token, timeout));
+        let connect = |timeout| Session::connect_after(config, container, waiting(timeout), after.clone());
         let watcher = connect(timeout).await?;
         // A write that a program was told had succeeded is never given up on. Only calls time out.
         let session = tokio::time::timeout(timeout, connect(Duration::MAX))

@@ -362,7 +362,7 @@ impl Connection {
         let session = self.0.get(py)?;
         let view = block(py, async {
             match cut {
-                Some(cut) => session.view_at(cut.parse()?, duration(timeout)).await,
+                Some(cut) => session.view_at(session.view_in(cut.parse()?)?, duration(timeout)).await,
                 None => session.view().await,
             }
         });

@@ -54,7 +54,7 @@ impl Reader {
 
     /// Empty unless the view is fixed and ordinary.
     fn cut(&self, py: Python<'_>) -> PyResult<String> {
-        Ok(self.view(py)?.map(View::to_string).unwrap_or_default())
+        Ok(self.0.get(py)?.cut().map(|cut| cut.to_string()).unwrap_or_default())
     }
 
     fn get<'py>(

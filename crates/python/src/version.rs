@@ -42,11 +42,11 @@ enum Whereabouts {
     Copied(Arc<Mapped>),
 }
 
-impl From<&Source> for Whereabouts {
-    fn from(source: &Source) -> Self {
+impl Whereabouts {
+    fn of(source: &Source, session: &Session) -> Self {
         match source {
-            Source::Leased(view) => Self::Cut(view.view().map(View::to_string).unwrap_or_default()),
-            Source::Unleased(view) => Self::Cut(view.to_string()),
+            Source::Leased(view) => Self::Cut(view.cut().map(|cut| cut.to_string()).unwrap_or_default()),
+            Source::Unleased(view) => Self::Cut(session.cut_of(view).to_string()),
             Source::Copied(file) => Self::Copied(file.clone()),
         }
     }
@@ -151,7 +151,7 @@ impl Kept {
             let (Source::Leased(view), read) = self.source.lock().await.clone() else { continue };
             // After an error it stays as it is until the next time.
             if let Ok(Some(next)) = self.successor(&view, read.elapsed() >= self.idle_time()).await {
-                let whereabouts = Whereabouts::from(&next);
+                let whereabouts = Whereabouts::of(&next, &self.session);
                 *self.whereabouts.lock().expect("no holder panics") = whereabouts;
                 self.source.lock().await.0 = next;
             }
@@ -171,7 +171,8 @@ pub struct Version {
 impl Version {
     /// `stat` is of the fixed `view`.
     pub fn new(py: Python<'_>, view: Reader, stat: Stat) -> PyResult<Self> {
-        let whereabouts = Arc::new(std::sync::Mutex::new(Whereabouts::from(&Source::Leased(view.clone()))));
+        let whereabouts =
+            Arc::new(std::sync::Mutex::new(Whereabouts::of(&Source::Leased(view.clone()), view.session())));
         let kept = Arc::new(Kept::new(whereabouts.clone(), stat.clone(), view));
         let mut tending = JoinSet::new();
         tending.spawn_on(kept.clone().tend(), runtime(py)?.handle());

@@ -142,7 +142,7 @@ impl Part {
         let summary = exchange.summary().await?;
         let everything = self.control.token().await?;
         if !reading.is_empty() {
-            lookout.finish.get_or_init(|| everything);
+            lookout.finish.get_or_init(|| everything.clone());
             let deadline = tokio::time::Instant::now() + self.plan.patience();
             for reader in reading {
                 let finished = async { tokio::time::timeout_at(deadline, reader).await?? };
@@ -195,7 +195,8 @@ impl Part {
         let (summary, jobs) = (Arc::new(summary), Arc::new(Mutex::new(verify::jobs(run).into_iter())));
         let checkers = (2 * self.pool.threads()).min(jobs.lock().len());
         let checker = |slot| {
-            let (run, summary, jobs) = (run.clone(), summary.clone(), jobs.clone());
+            let (run, summary, jobs, everything) =
+                (run.clone(), summary.clone(), jobs.clone(), everything.clone());
             let opening = open(&self.plan, &self.config, &self.pool, slot as u32);
             async move {
                 let session = opening.await?;

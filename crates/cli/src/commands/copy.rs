@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use plait_client::{Error, Last, Path, Purpose, Reader, Session, Stat, View};
+use plait_client::{Error, Last, Path, Purpose, Reader, Session, Stat, Views};
 use plait_net::config::ClientConfig;
 use plait_transfer::Progress;
 use plait_transfer::{Compare, Options};
@@ -39,7 +39,7 @@ pub struct Command {
     dst: Place,
     /// Copy from this cut, which `plait cut` printed at any site
     #[arg(long, value_name = "CUT", conflicts_with = "at")]
-    cut: Option<View>,
+    cut: Option<Views>,
     #[command(flatten)]
     when: When,
     #[command(flatten)]

@@ -3,8 +3,9 @@
 use std::io::{Write, stderr, stdout};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use plait_client::{Error, Event, Followed, Last, Reader, Stat, Token, View};
+use anyhow::{Context, Result, ensure};
+use plait_client::{Error, Event, Followed, Last, Options, Reader, Session, Stat, Token, Views};
+use plait_model::topology::ZoneId;
 use plait_net::config::ClientConfig;
 
 use super::read::{find, print};
@@ -35,7 +36,7 @@ pub enum Command {
         remote: Remote,
         /// Print only what changed after this cut
         #[arg(long, value_name = "CUT")]
-        since: Option<View>,
+        since: Option<Views>,
         /// End when nothing has changed for this long
         #[arg(long, value_name = "TIME", value_parser = parse_time)]
         idle: Option<Duration>,
@@ -85,6 +86,7 @@ impl Command {
                 let mut watch =
                     session.watch(session.latest().locate(remote.name(), Last::Follow).await?.path)?;
                 if let Some(since) = since {
+                    let since = session.view_in(since)?;
                     session.view_at(since.clone(), opening.timeout).await?;
                     watch = watch.since(&since);
                 }
@@ -97,6 +99,16 @@ impl Command {
             Self::Wait { tokens, timeout } => {
                 let session = remote::connect(config, ANY_CONTAINER, timeout).await?;
                 for token in &tokens {
+                    // A site that does not keep the token's own container will never show its writes.
+                    if token.position.is_some() && ![session.zone(), ZoneId::EMPTY].contains(&token.zone) {
+                        let visit = Session::connect_in(
+                            config,
+                            token.zone,
+                            ANY_CONTAINER,
+                            Options::default().timeout,
+                        );
+                        visit.await.context("cannot wait for the token's container")?;
+                    }
                     session.wait_for(token, timeout).await?;
                 }
             }

@@ -112,10 +112,10 @@ impl Command {
 
 impl Mounting {
     async fn mount(&self, config: &ClientConfig) -> Result<Mount> {
-        let Self { timeout, after, read_only, allow_other, .. } = *self;
+        let Self { timeout, read_only, allow_other, .. } = *self;
         let options = Options {
             timeout,
-            after,
+            after: self.after.clone(),
             report_arrival,
             close_to_open: !self.no_close_to_open,
             read_leases: !self.no_read_leases,

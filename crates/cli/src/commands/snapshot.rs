@@ -55,9 +55,10 @@ impl Command {
                     .await
             }
             Self::List { container, json, opening } => {
-                let snapshots = opening.open(config, container.as_str()).await?.snapshots().await?;
+                let session = opening.open(config, container.as_str()).await?;
+                let snapshots = session.snapshots().await?;
                 if json {
-                    snapshots.iter().try_for_each(|snapshot| show::line(describe(snapshot)))
+                    snapshots.iter().try_for_each(|snapshot| show::line(describe(&session, snapshot)))
                 } else if snapshots.is_empty() {
                     Ok(())
                 } else {
@@ -69,11 +70,11 @@ impl Command {
     }
 }
 
-fn describe(snapshot: &Snapshot) -> serde_json::Value {
+fn describe(session: &Session, snapshot: &Snapshot) -> serde_json::Value {
     json!({
         "name": snapshot.name,
         "full_name": snapshot.full_name(),
         "created_ns": snapshot.created.time,
-        "cut": View::from(snapshot.cut.clone()).to_string(),
+        "cut": session.cut_of(&View::from(snapshot.cut.clone())).to_string(),
     })
 }

@@ -139,7 +139,10 @@ async fn a_record_names_only_extents_that_its_own_container_gave() {
     let deps = Deps { positions: vec![position], whole: None };
     let Ok(Reply::Acked { position, .. }) = moved.write(Op { deps, ..op }).await else { panic!() };
     let reader = rig.admin("mine").await;
-    reader.wait_for(&plait_client::Token { position: Some(position), time: 0 }, PATIENCE).await.unwrap();
+    reader
+        .wait_for(&plait_client::Token { position: Some(position), ..Default::default() }, PATIENCE)
+        .await
+        .unwrap();
     assert_eq!(reader.get("joined").await.unwrap(), "my bytes and more");
     assert!(matches!(reader.get("stolen").await, Err(Error::NotFound(_))));
 }
@@ -158,7 +161,10 @@ async fn a_session_cannot_write_as_another_or_over_the_future() {
     let op = Op { time: seen.time + 1, payload: Some(Payload::new(", forged".into())), ..append };
     let Ok(Reply::Acked { position, .. }) = wire.write(op).await else { panic!() };
     assert!(!position.same_log(&log.unwrap()));
-    victim.wait_for(&plait_client::Token { position: Some(position), time: 0 }, PATIENCE).await.unwrap();
+    victim
+        .wait_for(&plait_client::Token { position: Some(position), ..Default::default() }, PATIENCE)
+        .await
+        .unwrap();
     assert_eq!(victim.stat("log").await.unwrap().last.unwrap().session, SessionKey(seen.session).id());
     assert_ne!(SessionKey(seen.session).id(), seen.session);
 

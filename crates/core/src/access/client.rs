@@ -6,6 +6,7 @@ use std::sync::Arc;
 use plait_model::access::{ANY_CONTAINER, Allowance, Policy, Subject};
 use plait_model::lost::UNSAVED;
 use plait_model::status::{HoldCause, Status};
+use plait_model::topology::Placement;
 use plait_model::{Change, Container, SessionId, Time};
 use plait_protocol::Error;
 use plait_protocol::wire::client::{Hello, Op, Reply, Request, ZoneChoice};
@@ -188,8 +189,15 @@ impl Client {
         }
     }
 
+    /// A topology names the containers that are placed.
+    pub fn redact_placement(&self, Placement { zones, pending, .. }: &mut Placement) {
+        let lists = zones.iter_mut().map(|zone| &mut zone.containers).chain([pending]);
+        lists.for_each(|list| list.retain(|container| self.may_read(container.as_str())));
+    }
+
     /// A status may name other clients, and their containers.
     pub fn redact(&self, status: &mut Status) {
+        status.placed.iter_mut().for_each(|it| it.containers.retain(|container| self.may_read(container)));
         for log in status.logs_mut() {
             log.container.take_if(|container| !self.may_read(container));
         }

@@ -63,6 +63,9 @@ impl Guard {
             Reply::Done { result: Ok(Response { value: Value::Status(status), .. }), .. } => {
                 client.redact(status)
             }
+            Reply::Done { result: Ok(Response { value: Value::Topology(topology), .. }), .. } => {
+                client.redact_placement(&mut topology.placement)
+            }
             Reply::Done { result: Ok(Response { value: Value::Voided(files), .. }), .. } => {
                 files.retain(|file| client.may_read(&file.container))
             }

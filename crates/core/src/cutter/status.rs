@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use plait_model::ranges::LaneRanges;
 use plait_model::status::*;
-use plait_model::topology::{Lost, Member, Site};
+use plait_model::topology::{Lost, Member, Site, ZoneId};
 use plait_model::{Cut, LaneId, LogId, NodeId, Offset, Position, Ranges, ShardId};
 use plait_protocol::wire::round::{Listing, Need, NeedKind, OPEN, Presence, Seal, Standing};
 
@@ -158,6 +158,9 @@ pub fn describe(
         site: cx.site().name.clone(),
         cutter: cx.topology().node_name(cx.me()),
         topology_version: cx.cluster_topology().version,
+        placed_only: cx.zone() == ZoneId::EMPTY,
+        placed: Placed::all(cx.policy_topology(), cx.me().site),
+        misplaced: Vec::new(),
         publishing,
         waiting: catch_up.waiting,
         unshown: unshown.into_values().take(MOST_LISTED).collect(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::access::{Policy, Setters};
-use plait_model::topology::ZoneId;
+use plait_model::topology::{ZoneId, room_needed, usable_room};
 use plait_model::{NodeId, Topology};
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::peer::{Message, Tidings};
@@ -64,7 +64,10 @@ fn is_too_small(cx: &Context, from: NodeId, Tidings { topology, disk_bytes, .. }
     let held = cx.disk().held.values().map(|it| it.bytes()).sum::<u64>().saturating_sub(space.freed);
     let held = held.min(space.total.saturating_sub(space.free)).saturating_mul(cx.members().count() as u64);
     let site = topology.sites_of(ZoneId::DEFAULT).find(|site| site.id == from.site);
-    site.is_some_and(|site| disk_bytes.saturating_mul(site.members().count() as u64) < site.room_for(held))
+    let room = usable_room(*disk_bytes, *disk_bytes);
+    site.is_some_and(|site| {
+        room.saturating_mul(site.members().count() as u64) < room_needed(held, site.remote_copies)
+    })
 }
 
 /// An operator has sent this node a topology. A new node that runs it may be the only one that they reach.

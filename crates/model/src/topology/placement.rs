@@ -101,6 +101,11 @@ impl Zone {
         Vec::from_iter(self.containers.iter().map(Container::as_str)).join(", ")
     }
 
+    pub fn reopen(&mut self) {
+        let closed = self.sites.iter_mut().filter(|it| it.state == MembershipState::Closed);
+        closed.for_each(|it| it.state = MembershipState::Active);
+    }
+
     fn is_kept_by(&self, new: &Zone) -> bool {
         let is_kept = |(was, now): (&Membership, &Membership)| {
             was.site == now.site && (was.state != MembershipState::Left || was == now)
@@ -266,12 +271,14 @@ impl Topology {
     }
 }
 
-impl Site {
-    /// The room that its disks need together, to keep what takes `held` bytes in two copies at another site. A disk counts as
-    /// full with an eighth left.
-    pub fn room_for(&self, held: u64) -> u64 {
-        (held / 2).saturating_mul(self.remote_copies.into()).saturating_mul(8) / 7
-    }
+/// What a site needs on all its disks for so many `copies` of what takes `held` bytes in two copies at another.
+pub fn room_needed(held: u64, copies: u8) -> u64 {
+    (held / 2).saturating_mul(copies.into())
+}
+
+/// The part of a disk's free space that is not in reserve.
+pub fn usable_room(free: u64, total: u64) -> u64 {
+    free.saturating_sub((total / 8).min(1 << 30))
 }
 
 #[cfg(test)]

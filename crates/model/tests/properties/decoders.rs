@@ -125,7 +125,7 @@ proptest! {
 
     #[test]
     fn tokens_and_views_survive_a_text_file(token in token(), view in view()) {
-        prop_assert_eq!(format!("\u{feff} {token}\r\n").parse(), Ok(token));
+        prop_assert_eq!(format!("\u{feff} {token}\r\n").parse(), Ok(token.clone()));
         prop_assert!(token.to_string().parse::<View>().is_err() && view.to_string().parse::<Token>().is_err());
         prop_assert_eq!(format!("\u{feff} {view}\r\n").parse(), Ok(view));
     }

@@ -43,5 +43,9 @@ pub fn view() -> impl Strategy<Value = View> {
 
 pub fn token() -> impl Strategy<Value = Token> {
     let position = any::<[u64; 3]>().prop_map(|[lane, log, end]| Position { lane: LaneId(lane), log, end });
-    (prop::option::of(position), any::<u64>()).prop_map(|(position, time)| Token { position, time })
+    (prop::option::of(position), any::<u64>()).prop_map(|(position, time)| Token {
+        position,
+        time,
+        ..Token::default()
+    })
 }

@@ -191,7 +191,12 @@ impl<W> Session<W> {
 
     /// Names the acknowledged part of the log.
     pub fn token(&self) -> Token {
-        Token { position: self.past.last(), time: self.past.time() }
+        Token {
+            position: self.past.last(),
+            time: self.past.time(),
+            zone: self.zone(),
+            foreign: self.past.foreign.clone(),
+        }
     }
 
     /// The call that flushes the acknowledged part of the log, if there is any.

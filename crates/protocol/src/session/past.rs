@@ -57,7 +57,7 @@ pub struct Past {
     fixed: Option<View>,
     cache_at: Option<Arc<Cut>>,
     pub(super) zone: ZoneChoice,
-    /// What it has waited for in other zones.
+    /// See [`plait_model::text::Token::foreign`].
     pub(super) foreign: Vec<(ZoneId, Position)>,
 }
 
