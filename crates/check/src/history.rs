@@ -348,6 +348,26 @@ pub enum Event {
         site: String,
         since: Micros,
     },
+    /// The same, but it may also have lacked a node that had been dead for long.
+    LackedTwo {
+        site: String,
+        since: Micros,
+    },
+    /// From `since` until now one of those two held for every site, and the only fault stopped one node.
+    Linked {
+        since: Micros,
+    },
+    /// A call that began at `since` has succeeded, after a second or more.
+    Slow {
+        call: String,
+        since: Micros,
+    },
+    /// The recording process has waited for a processor from `since` until now.
+    Starved {
+        since: Micros,
+    },
+    /// A call that takes longer than this has stalled.
+    StallLimit(Micros),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -40,10 +40,11 @@ pub enum Rule {
     Locks,
     Kept,
     CloseToOpen,
+    Stalls,
 }
 
 impl Rule {
-    pub const ALL: [(Rule, &str); 34] = [
+    pub const ALL: [(Rule, &str); 35] = [
         (Rule::Intact, "intact"),
         (Rule::Origin, "origin"),
         (Rule::OwnWrites, "own-writes"),
@@ -78,6 +79,7 @@ impl Rule {
         (Rule::Locks, "locks"),
         (Rule::Kept, "kept"),
         (Rule::CloseToOpen, "close-to-open"),
+        (Rule::Stalls, "stalls"),
     ];
 }
 

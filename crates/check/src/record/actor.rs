@@ -17,8 +17,6 @@ use crate::{Rule, log};
 pub const PATIENCE: Duration = Duration::from_secs(8);
 /// The limit on calls that wait for another site.
 pub const REMOTE_PATIENCE: Duration = Duration::from_millis(1500);
-/// A call that succeeds only after this long needs a fault to explain it, as if it had timed out.
-const STALL: Duration = Duration::from_secs(6);
 /// A call that lasts this long has hung, even if it is made of several requests.
 const HUNG_SECONDS: u32 = 60;
 
@@ -67,7 +65,7 @@ async fn attempt<T>(
     name: &str,
     call: impl Future<Output = Result<T, Error>>,
 ) -> Result<Result<T, Error>> {
-    let began = Instant::now();
+    let since = log::now();
     let result = tokio::select! {
         result = call => result,
         () = hung() => {
@@ -76,11 +74,8 @@ async fn attempt<T>(
             Err(Error::Unavailable(text))
         }
     };
-    if result.is_ok() && began.elapsed() > STALL {
-        process.log.add(
-            writer,
-            [Event::Failed { call: name.into(), error: format!("Stalled({:.1?})", began.elapsed()) }],
-        )?;
+    if result.is_ok() {
+        process.note_if_slow(writer, name, since)?;
     }
     if let Err(error) = &result {
         let failed = Event::Failed { call: name.into(), error: format!("{error:?}") };

@@ -8,6 +8,7 @@ mod mounted;
 mod reads;
 mod siblings;
 mod snapshots;
+mod stalls;
 mod streams;
 mod writes;
 
@@ -124,6 +125,7 @@ impl Process {
 pub async fn record(target: &Target, workload: &Workload, through: &Through) -> Result<()> {
     let mut terminate = Signals::new([Signal::TERM.as_raw()])?;
     let process = Process::start(target)?;
+    stalls::watch_the_machine(&process);
     let end = Instant::now() + Duration::from_secs(workload.seconds.into());
     let pace = Duration::from_secs(workload.sessions.into()) / workload.rate;
     let name = [

@@ -51,6 +51,10 @@ impl Fault {
         matches!(self, Self::IsolateSite | Self::CutLink | Self::OneWay | Self::ThinLinks)
     }
 
+    pub(super) fn stops_one_node(self) -> bool {
+        matches!(self, Self::KillNode | Self::KillCutter | Self::PauseNode)
+    }
+
     /// Whether it leaves the nodes of a site alone, if it is or is not the one at which it is aimed.
     pub(super) fn spares_nodes(self, is_aimed_at: bool) -> bool {
         match self {

@@ -51,6 +51,10 @@ pub struct Options {
     /// Keep one node of each site dead, while others are killed and paused
     #[arg(long, conflicts_with_all = ["faults", "destroy", "restore"])]
     pub one_dead: bool,
+    /// A call that takes longer than this fails the check, unless a fault or a stall of the machine explains it
+    #[arg(long, value_name = "SECONDS", default_value_t = verify::STALL_SECONDS)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub stall: u32,
     /// Nodes at each of the three sites
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..))]
     pub nodes: u16,

@@ -23,6 +23,9 @@ const WARM_UP: Duration = Duration::from_secs(1);
 /// A call outlasts a fault of this length without counting as stalled.
 const BRIEF: Micros = 3_000_000;
 
+/// A site of so many nodes has a majority without two.
+const SPARES_TWO: u16 = 5;
+
 /// Well below what the workload writes, so that early views run ahead of the data.
 const THIN_MBIT: f64 = 2.0;
 
@@ -94,6 +97,7 @@ impl<'a> Nemesis<'a> {
             menu.retain(|fault| *fault != Fault::PauseHolder);
         }
         self.record(Event::Window(RETENTION.as_micros() as Micros))?;
+        self.record(Event::StallLimit(Micros::from(self.options.stall) * 1_000_000))?;
         let mut deck = Vec::new();
         sleep(WARM_UP).await;
         let mut outcome = self.recover().await;
@@ -163,17 +167,26 @@ impl<'a> Nemesis<'a> {
         for other in self.sites.iter().filter(|other| fault.spares_nodes(**other == site)) {
             self.record(Event::Steady { site: other.clone(), since: began })?;
         }
+        let mut is_linked = partition.is_none() && !fault.is_wan_partition();
         for other in &self.sites {
             // Damage that nothing has noticed, and a second fault, may leave the only copy at a site out of reach.
             let is_stranded = *other == site && partition.is_some() && self.damaged.contains_key(other);
             // Two silent machines may hide a write.
             let lacks_two = *other == site && !self.dead.is_empty() && since - began > BRIEF;
-            if fault.leaves_sound(*other == site) && !is_stranded && !lacks_two {
+            let serves = fault.leaves_sound(*other == site) && !is_stranded;
+            if serves && !lacks_two {
                 let since = *self.sound.entry(other.clone()).or_insert(began);
                 self.record(Event::Sound { site: other.clone(), since })?;
+            } else if serves && self.options.nodes >= SPARES_TWO {
+                let since = self.sound.remove(other).unwrap_or(began);
+                self.record(Event::LackedTwo { site: other.clone(), since })?;
             } else {
                 self.sound.remove(other);
+                is_linked = false;
             }
+        }
+        if is_linked && fault.stops_one_node() {
+            self.record(Event::Linked { since: began })?;
         }
         self.record(Event::Took { wait: Wait::Recovery, since })
     }

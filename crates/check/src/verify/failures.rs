@@ -1,9 +1,11 @@
 //! Errors that only some faults explain: a call that is not served, an expired view, an ended session and lost data.
 
+use std::ops::Range;
+
 use rustix::io::Errno;
 
-use super::load::{Failure, History};
-use super::report::Report;
+use super::load::{Failure, History, Session};
+use super::report::{Place, Report};
 use crate::Rule;
 use crate::history::{Micros, seconds};
 
@@ -50,7 +52,7 @@ pub fn check_failures(history: &History, report: &mut Report) {
                 history.reversions.iter().any(|(place, at)| *place == session.place && life.contains(at))
             }
             Some("Lost") => restore.is_some_and(|restore| restore.is_declared(&session.place, at)),
-            Some("Unavailable" | "Stalled") => may_go_unserved(history, failure),
+            Some("Unavailable" | "Timeout") => may_go_unserved(history, failure),
             _ if *error == std::io::Error::from(Errno::IO).to_string() => may_go_unserved(history, failure),
             // The recorder has judged the rest.
             _ => true,
@@ -64,15 +66,25 @@ pub fn check_failures(history: &History, report: &mut Report) {
     }
 }
 
-/// An early session may need any site. A site's token and another site's cut get only a short time to arrive.
-fn may_go_unserved(history: &History, failure: &Failure) -> bool {
-    let (session, since) = (&history.sessions[&failure.writer], failure.at.saturating_sub(WAITED));
-    let was_sound = |(place, times): &(_, std::ops::Range<_>)| {
-        *place == session.place && times.start <= since && failure.at <= times.end
+/// Whether the call may need all that its site has acknowledged, which two silent machines can hide.
+fn may_need_all_writes(call: &str) -> bool {
+    ["rename", "write to a mount"].contains(&call) || call.starts_with("contended")
+}
+
+/// An early session may need any site. A site's token and another site's writes get only a short time to arrive.
+pub fn must_be_served(history: &History, session: &Session, call: &str, times: &Range<Micros>) -> bool {
+    let covers = |(place, fit): &(Place, Range<Micros>)| {
+        *place == session.place && fit.start <= times.start && times.end <= fit.end
     };
-    session.is_early
-        || ["site_token", "view_at"].contains(&&*failure.call)
-        || !history.sound.iter().any(was_sound)
+    !session.is_early
+        && !["site_token", "view_at", "wait_for", "flush"].contains(&call)
+        && (history.sound.iter().any(covers)
+            || (!may_need_all_writes(call) && history.lacked_two.iter().any(covers)))
+}
+
+fn may_go_unserved(history: &History, failure: &Failure) -> bool {
+    let times = failure.at.saturating_sub(WAITED)..failure.at;
+    !must_be_served(history, &history.sessions[&failure.writer], &failure.call, &times)
 }
 
 fn may_expire(history: &History, failure: &Failure) -> bool {

@@ -13,7 +13,8 @@ use super::failures::{LEAST_WINDOW, lease};
 use super::report::{Place, Report};
 use super::restore::Restore;
 use crate::history::{
-    Contest, Entry, Event, Micros, Outcome, Read, Round, SnapshotName, Stamp, Step, Via, Writer, seconds,
+    Contest, Entry, Event, Micros, Outcome, Read, Round, SnapshotName, Stamp, Step, Via, Wait, Writer,
+    seconds,
 };
 use crate::{Rule, log};
 
@@ -110,6 +111,17 @@ pub struct History {
     pub steadies: Vec<(Place, Range<Micros>)>,
     /// When a site had to serve every call.
     pub sound: Vec<(Place, Range<Micros>)>,
+    /// When it had to serve all but those that need every acknowledged write.
+    pub lacked_two: Vec<(Place, Range<Micros>)>,
+    /// When each site had to hand its files to all others.
+    pub linked: Vec<Range<Micros>>,
+    /// Those that a machine made while a fault lasted.
+    pub hand_offs: Vec<(String, Range<Micros>)>,
+    pub slow_calls: Vec<(Writer, String, Range<Micros>)>,
+    /// When each machine kept a recorder from running, sorted by their starts.
+    pub starvations: BTreeMap<String, Vec<Range<Micros>>>,
+    /// The longest that a call may take.
+    pub stall: Option<Micros>,
     /// When a site had restarted, and heard no other.
     pub solitudes: Vec<(Place, Range<Micros>)>,
     /// When all of a site's disks became old or empty.
@@ -139,6 +151,14 @@ impl History {
             part.history.pins.into_iter().for_each(|(cut, (place, asked))| all.pin(cut, &place, asked));
             all.steadies.extend(part.history.steadies);
             all.sound.extend(part.history.sound);
+            all.lacked_two.extend(part.history.lacked_two);
+            all.linked.extend(part.history.linked);
+            all.hand_offs.extend(part.history.hand_offs);
+            all.slow_calls.extend(part.history.slow_calls);
+            for (machine, waits) in part.history.starvations {
+                all.starvations.entry(machine).or_default().extend(waits);
+            }
+            all.stall = all.stall.or(part.history.stall);
             all.solitudes.extend(part.history.solitudes);
             all.reversions.extend(part.history.reversions);
             all.restore = all.restore.or(part.history.restore);
@@ -146,6 +166,7 @@ impl History {
             part.history.survivors.into_iter().for_each(|(writer, seq)| all.survives(Stamp { writer, seq }));
             report.merge(part.report);
         }
+        all.starvations.values_mut().for_each(|waits| waits.sort_by_key(|wait| wait.start));
         let machines: BTreeSet<_> = all.sessions.values().map(|session| &session.place.machine).collect();
         report.tally("History", "machines", machines.len() as u64);
         report.tally("History", "records", records.len() as u64);
@@ -229,6 +250,9 @@ impl Loader {
             (Event::Took { wait, since }, _) => {
                 report.count(Rule::Progress);
                 report.waits.entry(*wait).or_default().push(at - since);
+                if *wait == Wait::HandOff {
+                    self.history.hand_offs.push((self.machine.clone(), *since..at));
+                }
             }
             (Event::ShutOut, _) => report.count(Rule::Access),
             (Event::Isolated { site, since, calm }, _) => {
@@ -248,6 +272,15 @@ impl Loader {
             (Event::Window(window), _) => self.history.window = Some(*window),
             (Event::Steady { site, since }, _) => self.history.steadies.push((place(site), *since..at)),
             (Event::Sound { site, since }, _) => self.history.sound.push((place(site), *since..at)),
+            (Event::LackedTwo { site, since }, _) => self.history.lacked_two.push((place(site), *since..at)),
+            (Event::Linked { since }, _) => self.history.linked.push(*since..at),
+            (Event::Slow { call, since }, Some(_)) => {
+                self.history.slow_calls.push((entry.writer, call.clone(), *since..at))
+            }
+            (Event::Starved { since }, _) => {
+                self.history.starvations.entry(self.machine.clone()).or_default().push(*since..at)
+            }
+            (Event::StallLimit(limit), _) => self.history.stall = Some(*limit),
             (Event::Alone { site, since }, _) => self.history.solitudes.push((place(site), *since..at)),
             (Event::Reverted { site }, _) => self.history.reversions.push((place(site), at)),
             (&Event::Restored { ref sites, backup, heard }, _) => {

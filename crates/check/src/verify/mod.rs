@@ -14,6 +14,7 @@ mod replay;
 mod report;
 mod restore;
 mod snapshots;
+mod stalls;
 mod state;
 mod timing;
 
@@ -24,6 +25,7 @@ use rayon::prelude::*;
 
 use self::load::History;
 pub use self::report::Report;
+pub(crate) use self::stalls::STALL_SECONDS;
 use crate::Rule;
 
 /// Of the writes made at a `destroyed` site, only those that were flushed or seen elsewhere must survive.
@@ -46,6 +48,7 @@ pub fn verify(records: &[PathBuf], destroyed: &[String]) -> Result<Report> {
     timing::check_isolation(&history, &mut report);
     timing::check_waiting(&history, &mut report);
     failures::check_failures(&history, &mut report);
+    stalls::check_stalls(&history, &mut report);
     contests::check_contests(&history, destroyed, &mut report);
     snapshots::check_kept(&history, destroyed, &mut report);
     let rounds =

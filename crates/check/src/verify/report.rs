@@ -50,6 +50,8 @@ pub struct Report {
     pub(super) acks: BTreeMap<Place, Ticks>,
     pub(super) reads: BTreeMap<Place, Ticks>,
     pub(super) waits: BTreeMap<Wait, Vec<Micros>>,
+    /// How long the slow calls took that no fault explains, apart from the machine's own stalls.
+    pub(super) slow: BTreeMap<String, Vec<Micros>>,
     /// For a reading and a writing place: at each tick, when the newest write that was shown had been sent.
     sightings: BTreeMap<(Place, Place), BTreeMap<Micros, Micros>>,
 }
@@ -150,6 +152,13 @@ impl Report {
     }
 }
 
+fn write_times(f: &mut fmt::Formatter<'_>, name: &str, times: &[Micros]) -> fmt::Result {
+    let mut times = times.to_vec();
+    times.sort_unstable();
+    let [median, worst] = [times.len() / 2, times.len() - 1].map(|rank| times[rank] as f64 / 1e6);
+    writeln!(f, "  {:<32}{:>12}{median:>10.2} s{worst:>10.2} s", name.escape_debug().to_string(), times.len())
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut last_heading = "";
@@ -171,10 +180,17 @@ impl fmt::Display for Report {
                 Wait::HandOff => "hand-off during a fault",
                 Wait::Recovery => "whole again after a fault",
             };
-            let mut times = times.clone();
-            times.sort_unstable();
-            let [median, worst] = [times.len() / 2, times.len() - 1].map(|rank| times[rank] as f64 / 1e6);
-            writeln!(f, "  {name:<32}{:>12}{median:>10.2} s{worst:>10.2} s", times.len())?;
+            write_times(f, name, times)?;
+        }
+        if !self.slow.is_empty() {
+            writeln!(
+                f,
+                "{:<34}{:>12}{:>12}{:>12}",
+                "Slow calls at a sound site", "count", "median", "worst"
+            )?;
+        }
+        for (call, times) in &self.slow {
+            write_times(f, call, times)?;
         }
         writeln!(f, "{:<34}{:>12}{:>12}", "Rules", "checked", "violations")?;
         for (rule, _) in Rule::ALL {

@@ -226,10 +226,53 @@ fn a_view_expires_early_at_a_restored_site_that_another_could_tell() {
 #[test]
 fn a_sound_site_leaves_one_call_unserved() {
     let eio = std::io::Error::from_raw_os_error(5).to_string();
-    for error in ["Unavailable(\"\")", "Stalled(7.0s)", &eio] {
+    for error in ["Unavailable(\"\")", "Timeout(\"\")", &eio] {
         catches(Rule::Errors, |s, [a, ..], bad| {
             s.event(a, Event::Failed { call: "read".into(), error: error.into() });
             s.event(0, Event::Sound { site: "arden".into(), since: if bad { 0 } else { now() } });
         });
     }
+}
+
+/// Logs a call of 2 ms, where 1 ms is the limit. Gives the time at which it began.
+fn stall(s: &Script, writer: Writer, call: &str) -> Micros {
+    let since = now();
+    s.event(0, Event::StallLimit(1000));
+    std::thread::sleep(std::time::Duration::from_millis(2));
+    s.event(writer, Event::Slow { call: call.into(), since });
+    since
+}
+
+#[test]
+fn a_call_stalls_at_a_sound_site() {
+    catches(Rule::Stalls, |s, [a, ..], bad| {
+        stall(s, a, "read");
+        s.event(0, Event::Sound { site: "arden".into(), since: if bad { 0 } else { now() } });
+    });
+}
+
+#[test]
+fn a_call_stalls_and_its_machine_does_not() {
+    catches(Rule::Stalls, |s, [a, ..], bad| {
+        let began = stall(s, a, "read");
+        s.event(0, Event::Starved { since: if bad { now() } else { began } });
+        s.event(0, Event::Sound { site: "arden".into(), since: 0 });
+    });
+}
+
+#[test]
+fn a_call_that_needs_no_silent_node_stalls_beside_two() {
+    catches(Rule::Stalls, |s, [a, ..], bad| {
+        stall(s, a, if bad { "read" } else { "rename" });
+        s.event(0, Event::LackedTwo { site: "arden".into(), since: 0 });
+    });
+}
+
+#[test]
+fn a_hand_off_stalls_while_the_sites_are_linked() {
+    catches(Rule::Stalls, |s, [a, ..], bad| {
+        let since = stall(s, a, "read");
+        s.event(0, Event::Took { wait: Wait::HandOff, since });
+        s.event(0, Event::Linked { since: if bad { 0 } else { now() } });
+    });
 }

@@ -18,9 +18,9 @@ pub use self::calls::with_parents;
 use super::Process;
 use super::siblings::Siblings;
 use super::writes::new_tree;
-use crate::Rule;
 use crate::history::{Event, File, Op, Outcome, Read, Round, Scope, Stamp, Step, Tree, Via, Writer};
 use crate::layout::{self, CELLS, CONTESTED, DELETED, HEADER, LOGS, MOVED, REGISTERS, SHEETS};
+use crate::{Rule, log};
 
 pub const PROGRAMS: u8 = 5;
 
@@ -109,10 +109,16 @@ impl Mounted {
         self.dir.join(layout::path(self.round, file))
     }
 
-    /// Records a failure. Only a mount that is gone ends the workload.
-    fn attempt<T>(&self, call: &str, subject: impl Debug, result: io::Result<T>) -> Result<Option<T>> {
-        let error = match result {
-            Ok(value) => return Ok(Some(value)),
+    /// Runs a call, and logs a failure or a stall. Only a mount that is gone ends the workload.
+    fn attempt<T>(
+        &self,
+        call: &str,
+        subject: impl Debug,
+        run: impl FnOnce() -> io::Result<T>,
+    ) -> Result<Option<T>> {
+        let since = log::now();
+        let error = match run() {
+            Ok(value) => return self.process.note_if_slow(self.writer, call, since).map(|()| Some(value)),
             Err(error) if error.kind() == ErrorKind::NotConnected => return Err(error.into()),
             Err(error) => error,
         };
@@ -124,7 +130,9 @@ impl Mounted {
 
     /// Returns whether it got an answer.
     fn read(&mut self, file: File) -> Result<bool> {
-        let Some(found) = self.attempt("read of a mount", file, self.fetch(file))? else { return Ok(false) };
+        let Some(found) = self.attempt("read of a mount", file, || self.fetch(file))? else {
+            return Ok(false);
+        };
         match (file, &found) {
             (File::Log(_), Some(_)) => drop(self.logs.insert(self.path(file))),
             (File::Log(_), None) => self.miss(&self.path(file))?,
@@ -145,11 +153,11 @@ impl Mounted {
     /// A listing names no write, so it is held only against the names that this program has found.
     fn list_logs(&mut self) -> Result<()> {
         let dir = self.path(File::Log(0)).with_file_name("");
-        let listed: io::Result<HashSet<_>> = match fs::read_dir(&dir) {
+        let list = || match fs::read_dir(&dir) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(HashSet::new()),
             entries => entries.and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()),
         };
-        let Some(listed) = self.attempt("listing of a mount", &dir, listed)? else { return Ok(()) };
+        let Some(listed) = self.attempt("listing of a mount", &dir, list)? else { return Ok(()) };
         let all = (0..LOGS).map(|log| self.path(File::Log(log)));
         all.filter(|path| !listed.contains(path)).try_for_each(|path| self.miss(&path))?;
         self.logs.extend(listed);
@@ -208,8 +216,8 @@ impl Mounted {
         self.seq += 1;
         let (seq, len) = (self.seq, self.rng.random_range(HEADER..1 << 10));
         self.step(Step::Write { seq, op: op.clone() })?;
-        let outcome = self.perform(Stamp { writer: self.writer, seq }, op.clone(), len);
-        let outcome = self.attempt("write to a mount", op, outcome)?.unwrap_or(Outcome::Raised);
+        let perform = || self.perform(Stamp { writer: self.writer, seq }, op.clone(), len);
+        let outcome = self.attempt("write to a mount", &op, perform)?.unwrap_or(Outcome::Raised);
         self.step(Step::Done { seq, outcome }).map(|()| outcome == Outcome::Acked)
     }
 }
