@@ -319,3 +319,21 @@ def test_no_cached_block_outlasts_an_overwrite_that_keeps_size_and_time(mount, s
         with open(writer / "f", "r+b") as file:
             file.write(bytes([byte]))
         data = bytes([byte]) + data[1:]
+
+
+def test_nothing_that_was_fetched_ahead_outlasts_a_change(mount):
+    writer, reader = mount("arden"), mount("arden")
+    for number in range(12):
+        (writer / f"top/{number:02}").mkdir(parents=True)
+        (writer / f"top/00/{number:02}").write_text("old")
+    time.sleep(3)
+    for dir in ("", "top", "top/00"):
+        os.stat(reader / dir), os.listdir(reader / dir)
+    assert [(reader / f"top/00/{number:02}").read_text() for number in range(4)] == ["old"] * 4
+    (writer / "top/00/07").write_text("new")
+    assert (reader / "top/00/07").read_text() == "new"
+    (writer / "top/05/made").touch()
+    assert os.listdir(reader / "top/05") == ["made"]
+    before = (writer / "top/06").stat().st_mtime_ns
+    (writer / "top/06/made").touch()
+    assert (reader / "top/06").stat().st_mtime_ns > before

@@ -54,6 +54,11 @@ impl Blocks {
         (range.start / BLOCK..range.end.div_ceil(BLOCK)).map(part).collect()
     }
 
+    /// Whether it has the start of the file.
+    pub fn has(&self, file: &Stat) -> bool {
+        self.0.lock().blocks.get(&(file.path.clone(), 0)).is_some_and(|it| it.of == (file.lineage, file.size))
+    }
+
     /// `data` begins at the start of a block.
     pub fn insert(&self, file: &Stat, offset: u64, data: &[u8]) {
         for (number, data) in (offset / BLOCK..).zip(data.chunks(BLOCK as usize)) {

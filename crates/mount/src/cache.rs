@@ -241,11 +241,15 @@ impl Cache {
         self.dirs.get(dir.as_bytes()).map_or(0, |dir| dir.written)
     }
 
+    /// Whether an answer about names in `dir` is likely to be of use later.
+    pub fn would_last(&self, dir: &Path, now: Asked) -> bool {
+        self.trust.quiet_since(now.at).is_some() || self.watched.is_calm(dir.as_bytes())
+    }
+
     /// Counts a question about one name, and says whether to list its directory instead.
     pub fn is_worth_listing(&mut self, dir: &Path, now: Asked) -> bool {
         const AFTER: u32 = 3;
-        let would_last = self.trust.quiet_since(now.at).is_some() || self.watched.is_calm(dir.as_bytes());
-        if !would_last
+        if !self.would_last(dir, now)
             || (self.watched.run.is_some()
                 && self.is_listed(dir, Asked { horizon: Horizon { unchecked: 0, ..now.horizon }, ..now }))
         {
@@ -256,24 +260,23 @@ impl Cache {
         *questions == AFTER
     }
 
-    /// If `dir` seems to be the next step of a walk through its parent, the directories that follow it.
-    pub fn next_in_walk(&self, dir: &Path, now: Asked) -> Vec<Path> {
-        const AHEAD: usize = 15;
-        let (parent, name) = split(dir);
-        let Some(parent) = self
-            .dirs
-            .get(parent)
-            .filter(|_| self.trust.quiet_since(now.at).is_some() || self.watched.run.is_some())
-        else {
-            return Vec::new();
-        };
-        let as_dir =
-            |(_, entry): (_, &Entry)| Some(entry.stat.as_ref().filter(|it| it.is_dir())?.path.clone());
-        let before =
-            parent.entries.range::<[u8], _>((Unbounded, Excluded(name))).next_back().and_then(as_dir);
-        let after =
-            parent.entries.range::<[u8], _>((Excluded(name), Unbounded)).take(AHEAD).filter_map(as_dir);
-        if before.is_some_and(|dir| self.is_listed(&dir, now)) { after.collect() } else { Vec::new() }
+    /// What it has of the `most` names that follow `path` in its directory, however old.
+    pub fn after(&self, path: &Path, most: usize) -> impl Iterator<Item = &Stat> + use<'_> {
+        let (dir, name) = split(path);
+        let later = self.dirs.get(dir).map(|dir| dir.entries.range::<[u8], _>((Excluded(name), Unbounded)));
+        later.into_iter().flatten().take(most).filter_map(|(_, entry)| entry.stat.as_ref())
+    }
+
+    /// Fills in what the mount could not predict of a file that it has written.
+    pub fn complete(&mut self, stat: Stat) {
+        if self
+            .known(&stat.path)
+            .flatten()
+            .is_some_and(|known| known.lineage.digest == 0 && agrees(known, &stat))
+        {
+            let entry = self.entry_mut(&stat.path);
+            entry.stat = Some(stat);
+        }
     }
 
     pub fn learn(&mut self, path: &Path, stat: Option<Stat>, asked: Asked) {

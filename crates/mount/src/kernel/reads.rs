@@ -137,6 +137,8 @@ impl Kernel {
         serve!(self, request, reply, |volume| {
             if open_flags(flags).contains(OFlags::TRUNC) {
                 volume.write_back_mappings(None).await;
+            } else if !open_flags(flags).intersects(OFlags::RWMODE) {
+                volume.prefetch_files(ino.0);
             }
             let file = volume.open(ino.0, open_flags(flags), kept.is_some()).await?;
             file.tell_end().await;

@@ -81,7 +81,8 @@ impl Volume {
         self.state.lock().inodes.get(ino)?.open.kernel_size = node.stat.size;
         if node.stat.is_dir() && node.links > 0 {
             let _pin = self.pin(ino).await;
-            self.catch_up_entries(&node.stat.path, async {}).await?;
+            self.catch_up_entries(&node.stat.path, self.learn_entry_times(std::slice::from_ref(&node.stat)))
+                .await?;
             self.follow_entries(&mut node.stat).await?;
             // This gives its ctime.
             let time = node.stat.dated;
@@ -94,14 +95,23 @@ impl Volume {
     pub(super) async fn follow_entries(&self, dir: &mut Stat) -> Result<()> {
         let written = self.state.lock().cache.written_in(&dir.path);
         self.stamped(written).await;
+        self.prefetch.note_time_asked();
+        self.learn_entry_times(std::slice::from_ref(dir)).await?;
+        self.state.lock().cache.follow_entries(dir);
+        Ok(())
+    }
+
+    pub(super) async fn learn_entry_times(&self, dirs: &[Stat]) -> Result<()> {
         let now = self.now();
-        if !self.state.lock().cache.knows_entry_time(&dir.path, now) {
-            let asked = self.ask_after(0).await;
-            for entries in self.session.latest().entry_times(vec![dir.path.clone()]).await.map_err(errno)? {
+        let dirs: Vec<_> =
+            dirs.iter().filter(|it| !self.state.lock().cache.knows_entry_time(&it.path, now)).collect();
+        if !dirs.is_empty() {
+            let (asked, paths) = (self.ask_after(0).await, dirs.iter().map(|it| it.path.clone()).collect());
+            let times = self.session.latest().entry_times(paths).await.map_err(errno)?;
+            for (dir, entries) in dirs.into_iter().zip(times) {
                 self.state.lock().cache.learn_entry_time(dir, entries, asked);
             }
         }
-        self.state.lock().cache.follow_entries(dir);
         Ok(())
     }
 

@@ -13,6 +13,7 @@ mod leased;
 mod locks;
 mod names;
 mod ownership;
+mod prefetch;
 mod space;
 #[cfg(test)]
 mod tests;
@@ -40,6 +41,7 @@ use self::names::Names;
 pub use self::names::{Closes, OpenDir};
 use self::ownership::Ownership;
 pub use self::ownership::User;
+use self::prefetch::Prefetch;
 pub use self::space::Space;
 use self::writes::{WriteState, Writes};
 pub use self::xattrs::awaited_by;
@@ -80,6 +82,7 @@ pub struct Volume {
     leases: Option<Leases>,
     locks: Locks,
     names: Names,
+    prefetch: Prefetch,
     files: Files,
     writes: Writes,
 }
@@ -123,6 +126,7 @@ impl Volume {
             leases: None,
             locks: Locks::default(),
             names: Names::new(closes),
+            prefetch: Prefetch::default(),
             files: Files::new(streams),
             writes: Writes::default(),
         }

@@ -46,7 +46,7 @@ pub struct Files {
     held: HeldAppend,
     page_reads: PageReads,
     streams: Arc<Streams>,
-    blocks: Arc<Blocks>,
+    pub(super) blocks: Arc<Blocks>,
 }
 
 impl Files {

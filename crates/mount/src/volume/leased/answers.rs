@@ -47,7 +47,17 @@ impl Volume {
         let is_plain =
             |stat: &Stat| stat.ties.names().is_empty() && stat.ties.unlisted == 0 && !stat.hides_file();
         let agrees = match state.inodes.at(path).and_then(|ino| state.inodes.get(ino).ok()) {
-            Some(inode) => Some(&inode.stat) == found && inode.twins.is_empty(),
+            Some(inode) if inode.twins.is_empty() => {
+                // The inode of a file that the mount has written has only what that could predict.
+                let is_predicted = inode.stat.lineage.digest == 0 && inode.open.handles() == 0;
+                if let Some(found) =
+                    found.filter(|found| is_predicted && crate::cache::agrees(&inode.stat, found))
+                {
+                    inode.stat.clone_from(found);
+                }
+                Some(&inode.stat) == found
+            }
+            Some(_) => false,
             // An implicit directory's inode needs an anchor.
             None => found.is_none_or(|stat| stat.last.is_some()),
         };

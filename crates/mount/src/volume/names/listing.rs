@@ -5,7 +5,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
 use fuser::{AccessFlags, Errno};
-use futures::future::{join, join_all};
 use plait_client::{Kind, Listing, Path, Stat};
 
 use crate::aliases;
@@ -16,8 +15,6 @@ use crate::volume::Volume;
 
 /// A directory with more entries is streamed, and not cached.
 const CACHED: usize = 20_000;
-/// Likewise for one that nobody has asked for yet.
-const GUESSED: usize = 250;
 /// The kernel fails a whole listing that has a longer name.
 const KERNEL_NAME: usize = 1024;
 
@@ -64,16 +61,6 @@ impl Volume {
     /// The first children of `dir`, and the listing that has the rest if there may be more.
     pub(super) async fn list(&self, dir: &Path) -> Result<(Vec<Stat>, Option<Listing>)> {
         self.list_up_to(dir, CACHED).await
-    }
-
-    /// Like [`Self::list`], and fetches the directories that a walk will want next in the same round trip.
-    async fn list_in_walk(&self, dir: &Path) -> Result<(Vec<Stat>, Option<Listing>)> {
-        let now = self.now();
-        let next = {
-            let cache = &self.state.lock().cache;
-            if cache.is_listed(dir, now) { Vec::new() } else { cache.next_in_walk(dir, now) }
-        };
-        join(self.list(dir), join_all(next.iter().map(|dir| self.list_up_to(dir, GUESSED)))).await.0
     }
 
     pub(in crate::volume) async fn list_up_to(
@@ -130,12 +117,12 @@ impl Volume {
         ensure(outcome.is_ok() && offset < DOTS, Errno::ESTALE)
     }
 
-    async fn readdir(&self, ino: u64, dir: &mut OpenDir, offset: u64) -> Result<()> {
+    async fn readdir(self: &Arc<Self>, ino: u64, dir: &mut OpenDir, offset: u64) -> Result<()> {
         if offset == 0 || dir.entries.is_empty() {
             let _pin = self.pin(ino).await;
             let path = self.path_to_list(ino)?;
             let mut listed = Err(Errno::EIO);
-            let listing = self.catch_up_entries(&path, async { listed = self.list_in_walk(&path).await });
+            let listing = self.catch_up_entries(&path, async { listed = self.list(&path).await });
             let own = async {
                 if path.is_root() { Ok(()) } else { self.catch_up_unless_leased(&path, async {}).await }
             };
@@ -144,6 +131,7 @@ impl Volume {
             }
             let (children, rest) = listed?;
             self.check_in_place(ino).await?;
+            self.prefetch_dirs(&path, &children);
             let above = self.state.lock().inodes.number(&parent_of(&path));
             let dots =
                 [(ino, "."), (above, "..")].map(|(ino, name)| (ino, Kind::Directory, name.as_bytes().into()));
