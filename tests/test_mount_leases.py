@@ -117,9 +117,11 @@ def test_nothing_that_the_kernel_keeps_is_behind_a_marker(mount, arden, site):
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["stopped", "killed"])
 def test_a_silent_holder_costs_one_wait_and_gives_nothing_outdated(
-    cluster, container, mount, tmp_path, fault
+    cluster, container, arden, mount, tmp_path, fault
 ):
-    writer = mount("arden")
+    # A site grants no lease until it shows data.
+    arden.put("first", b"")
+    writer = mount("arden", "--after", arden.token())
     with ThreadPoolExecutor() as pool, holder(cluster, container, tmp_path / "holder") as (top, process):
         (top / "f").write_bytes(b"old")
         end = time.monotonic() + 0.3
