@@ -12,6 +12,8 @@ from deployments import Deployment, loopback_network
 from harness import eventually, noise
 from recording import FOLDER, NETWORK, SITES, describe
 
+RELEASES = [f"0.{minor}.0" for minor in range(1, 11)]
+
 
 def unpack(version, folder):
     """Only the addresses change, as they do when an operator moves the machines."""
@@ -36,9 +38,7 @@ def check(found, recorded):
         assert entry == then
 
 
-@pytest.mark.parametrize(
-    "version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"]
-)
+@pytest.mark.parametrize("version", RELEASES)
 def test_a_deployment_of_a_release_opens_whole_and_goes_on(version, tmp_path):
     expected = unpack(version, tmp_path)
     with Deployment(tmp_path) as deployment:
@@ -57,7 +57,7 @@ def test_a_deployment_of_a_release_opens_whole_and_goes_on(version, tmp_path):
         assert lines == [f"line {turn}" for turn in range(5)]
 
 
-@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"])
+@pytest.mark.parametrize("version", RELEASES[1:])
 def test_snapshots_rights_revocations_and_quotas_stay_in_force(version, tmp_path):
     unpack(version, tmp_path)
     with Deployment(tmp_path) as deployment:
