@@ -70,7 +70,7 @@ def write_files(deployment, scratch):
     return {"cut": cut, "at_cut": at_cut, "token": token, "files": describe(deployment, "arden")}
 
 
-def use_what_came_after_0_1(deployment):
+def use_what_came_after_0_1(deployment, has_history):
     """Leaves a snapshot below a floor, packs, revocations, a quota and an audit log on the disks."""
     folder, nodes = deployment.dir, deployment.nodes()
     files = {path: path.read_text() for path in folder.glob("*/node.toml")}
@@ -82,6 +82,8 @@ def use_what_came_after_0_1(deployment):
     deployment.plait("credential", folder, "arden", "gone", "--write", "other")
     deployment.plait("admin", "revoke", folder, "gone")
     deployment.plait("admin", "quota", folder, "small", "--bytes", "1KiB")
+    if has_history:
+        deployment.plait("admin", "history", folder, "other", "0")
     deployment.run("arden", "put", "-", "other/kept", input=b"only in the snapshot")
     deployment.run("arden", "snapshot", "create", "other", "named")
     deployment.run("arden", "put", "--flush", "-", "other/dead", input=noise(2_000_000))
@@ -207,7 +209,7 @@ def record(binary, variant=None):
             repair_after_a_loss(deployment, Path(scratch))
         else:
             if version != "0.1.0":
-                use_what_came_after_0_1(deployment)
+                use_what_came_after_0_1(deployment, has_history=[*map(int, version.split("."))] >= [0, 10])
             deployment.start(*deployment.nodes())
             expected = write_files(deployment, Path(scratch))
             deployment.stop(*deployment.nodes())
