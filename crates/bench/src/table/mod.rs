@@ -6,6 +6,7 @@ mod bystanders;
 mod churn;
 mod commits;
 mod compression;
+mod finding;
 mod footprint;
 mod fresh;
 mod growth;
@@ -76,6 +77,8 @@ pub enum Row {
     Appends,
     /// Listing a folder of 10 million files
     Folder,
+    /// du and find over 10 million files
+    Finding,
     /// Each operation on its own
     Operations,
     /// Copying into a mount and reading again; needs FUSE, rsync, samtools, sqlite3 and pandas
@@ -168,6 +171,7 @@ async fn measure(rig: &Rig<'_>, row: Row) -> Result<()> {
         Row::Writers => growth::writers(rig).await,
         Row::Files => growth::files(rig).await,
         Row::Appends => growth::appends(rig).await,
+        Row::Finding => finding::row(rig).await,
         Row::Folder => growth::folder(rig).await,
         Row::HotRead => uneven::hot_read(rig).await,
         Row::HotAppend => uneven::hot_append(rig).await,
