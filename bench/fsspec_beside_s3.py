@@ -7,15 +7,12 @@ import argparse
 import contextlib
 import filecmp
 import os
-import secrets
 import shutil
-import socket
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
-import urllib.request
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -26,6 +23,7 @@ import fsspec
 import numpy as np
 import pandas as pd  # type: ignore[import-untyped]
 import zarr
+from minio_server import minio
 
 KIB, MIB = 1 << 10, 1 << 20
 
@@ -155,41 +153,6 @@ def plait_site(folder: Path) -> Iterator[dict[str, Any]]:
         subprocess.run(["plait", "dev", "down", folder], capture_output=True)
 
 
-@contextlib.contextmanager
-def minio(folder: Path) -> Iterator[dict[str, Any]]:
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
-    options = {"key": "bench", "secret": secrets.token_hex(16), "endpoint_url": f"http://{address}"}
-    settings = {"ROOT_USER": "bench", "ROOT_PASSWORD": options["secret"], "BROWSER": "off", "UPDATE": "off"}
-    settings["CI_CD"] = "on"  # It allows drives that are folders on the root file system.
-    server = subprocess.Popen(
-        [
-            "minio",
-            "server",
-            "--quiet",
-            f"--certs-dir={folder}",
-            f"--address={address}",
-            f"{folder}/{{1...2}}",
-        ],
-        env=os.environ | {f"MINIO_{name}": value for name, value in settings.items()},
-    )
-    try:
-        for _ in range(300):
-            with (
-                contextlib.suppress(OSError),
-                urllib.request.urlopen(f"http://{address}/minio/health/cluster"),
-            ):
-                break
-            time.sleep(0.1)
-        else:
-            sys.exit("MinIO did not start within 30 s")
-        fsspec.filesystem("s3", **options).mkdir("bench")
-        yield options
-    finally:
-        server.kill()
-        server.wait()
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--jobs", nargs="+", choices=list(JOBS), default=list(JOBS))
@@ -203,6 +166,7 @@ def main() -> None:
         plait_site(Path(scratch, "plait")) as ours,
         minio(Path(scratch, "minio")) as theirs,
     ):
+        fsspec.filesystem("s3", **theirs).mkdir("bench")
         for job in arguments.jobs:
             for run in range(arguments.runs):
                 for protocol, options in ("plait", ours), ("s3", theirs):

@@ -8,6 +8,7 @@ mod latency;
 pub mod limit;
 pub mod noise;
 mod pool;
+pub mod s3;
 pub mod table;
 pub mod usage;
 

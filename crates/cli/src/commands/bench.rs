@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context as _, Result};
 use clap::{Args, value_parser};
 use plait_bench::handoff::{self, Assignment, Bare, Load, Outcome, Plan, Report, SiteParts, Size};
-use plait_bench::{Pool, fresh_name, limit, table};
+use plait_bench::{Pool, fresh_name, limit, s3, table};
 use plait_dev::{Cluster, Options, interruptible};
 use serde::Serialize;
 use tokio::runtime::Runtime;
@@ -68,6 +68,15 @@ pub enum Command {
     Soak {
         #[command(flatten)]
         soak: table::Soak,
+        #[command(flatten)]
+        threads: Threads,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Time puts, gets and listings through S3 endpoints, of Plait or of another store
+    S3 {
+        #[command(flatten)]
+        settings: s3::Settings,
         #[command(flatten)]
         threads: Threads,
         #[command(flatten)]
@@ -225,6 +234,10 @@ impl Command {
             Self::Soak { soak, threads, output } => {
                 let (pool, print) = (Pool::new(threads.threads)?, |figure| output.print(&figure));
                 runtime()?.block_on(interruptible(soak.run(context.program.clone(), pool, &print)))
+            }
+            Self::S3 { settings, threads, output } => {
+                let (pool, print) = (Pool::new(threads.threads)?, |figure| output.print(&figure));
+                runtime()?.block_on(s3::run(settings, pool, &print)).map(|()| 0)
             }
             Self::Process { file } => runtime()?.block_on(Assignment::perform_file(&file)).map(|()| 0),
             Self::Merge { files, output } => {

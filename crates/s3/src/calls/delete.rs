@@ -23,14 +23,16 @@ async fn delete(
     key: &Key,
     conditions: &Conditions,
 ) -> Result<()> {
-    let Some(old) = record_at(seen, key)?.filter(|old| old.is_dir() == key.is_dir) else {
-        return conditions.check(None);
-    };
-    if old.is_dir() && !is_marker(old) {
-        let mut below = bucket.reader.latest().list(&key.path, true)?.resume(None, 1);
-        if below.next().await?.is_some() {
-            return conditions.check(None);
+    let applies = match record_at(seen, key)? {
+        // An earlier put may still be on its way, from another site or from a request that failed.
+        None => !key.is_dir,
+        Some(old) if key.is_dir && old.is_dir() && !is_marker(old) => {
+            bucket.reader.latest().list(&key.path, true)?.resume(None, 1).next().await?.is_none()
         }
+        Some(old) => old.is_dir() == key.is_dir,
+    };
+    if !applies {
+        return conditions.check(None);
     }
     let start = writer.session.start_change(&key.path, Change::Delete);
     bucket.change(writer, (key, conditions), start).await.map(drop)
