@@ -50,6 +50,7 @@ def test_a_file_is_the_same_through_s3_and_python(s3_cluster, bucket):
         session.put("theirs", b"ACGT", meta={"Kit": "v2", "no header": "x"})
         session.symlink("theirs", "link")
     assert bucket.head("run/a b+ü")["ContentType"] == "text/x-sam"
+    assert bucket.get_object(Key="theirs", ResponseContentType="text/plain")["ContentType"] == "text/plain"
     head = bucket.head("theirs")
     assert (head["Metadata"], head["MissingMeta"], bucket.get("link")) == ({"kit": "v2"}, 1, b"ACGT")
     with refused("InvalidRequest"):

@@ -18,7 +18,7 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 /// A session that no request has asked for in this time is closed.
 pub const IDLE: Duration = Duration::from_secs(60);
 /// In each pool.
-const MOST_SESSIONS: usize = 256;
+const MOST_SESSIONS: usize = 1024;
 
 /// The records that a look found.
 pub type Seen = Arc<HashMap<Path, Stat>>;

@@ -70,7 +70,8 @@ pub async fn create(
     let writer = bucket.writer(0).await?;
     futures::try_join!(bucket.reader.fresh(), writer.catch_up())?;
     if !bucket.exists().await? {
-        let is_valid = s3s::path::check_bucket_name(bucket.name.as_str());
+        let name = bucket.name.as_str();
+        let is_valid = s3s::path::check_bucket_name(name) && !name.contains(".-") && !name.contains("-.");
         ensure!(is_valid, InvalidBucketName, "use 3 to 63 lower-case letters, digits, '.' or '-'");
         // In a new container this is the first record, and leaves no file.
         writer.session.delete(tombstone()).await?;

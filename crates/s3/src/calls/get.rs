@@ -143,7 +143,13 @@ pub async fn get(
     let GetObjectInput { ref key, range, part_number: part, .. } = request.input;
     let wanted =
         Wanted { key, range, part, headers: &request.headers, query: request.uri.query(), has_body: true };
-    let Found { headers, metadata, content_range, body } = wanted.read(&bucket).await?;
+    let Found { mut headers, metadata, content_range, body } = wanted.read(&bucket).await?;
+    // `s3s` sets the headers that the request dictates, unless these have them.
+    if let Some(query) = wanted.query.filter(|query| query.contains("response-")) {
+        for (name, _) in form_urlencoded::parse(query.as_bytes()) {
+            name.strip_prefix("response-").and_then(|name| headers.remove(name));
+        }
+    }
     let output = GetObjectOutput { body: Some(body.into()), metadata, content_range, ..Default::default() };
     Ok(S3Response::with_headers(output, headers))
 }
