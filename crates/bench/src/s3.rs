@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use http_body_util::BodyExt;
 use plait_dev::{S3Client, S3Settings};
 use rand::prelude::*;
 use rand_distr::Zipf;
@@ -69,17 +70,21 @@ impl Store {
 }
 
 impl Client {
-    async fn put(&mut self, name: Name, len: usize) -> Result<()> {
+    async fn put(&mut self, name: Name, data: Bytes) -> Result<()> {
         let (bucket, credentials) = self.store.access(self.number);
-        send(&mut self.http, bucket.put_object(credentials, &key(name)), self.store.bytes(name, len))
-            .await
-            .map(drop)
+        send(&mut self.http, bucket.put_object(credentials, &key(name)), data).await.map(drop)
     }
 
-    async fn get(&mut self, name: Name, len: usize) -> Result<()> {
-        let (bucket, credentials) = self.store.access(self.number);
-        let got = send(&mut self.http, bucket.get_object(credentials, &key(name)), Bytes::new()).await?;
-        ensure!(got == self.store.bytes(name, len), "{} has wrong bytes", key(name));
+    async fn get(&mut self, name: Name, expected: Bytes) -> Result<()> {
+        let ((bucket, credentials), key) = (self.store.access(self.number), key(name));
+        let mut response = self.http.start(bucket.get_object(credentials, &key), Bytes::new()).await?;
+        ensure!(response.status().is_success(), "{key}: {}", response.status());
+        let mut rest = Some(&expected[..]);
+        while let Some(frame) = response.frame().await {
+            let data = frame?.into_data().unwrap_or_default();
+            rest = rest.and_then(|rest| rest.strip_prefix(&data[..]));
+        }
+        ensure!(rest.is_some_and(<[u8]>::is_empty), "{key} has wrong bytes");
         Ok(())
     }
 
@@ -135,12 +140,14 @@ impl Run<'_> {
                 while latency.count() == 0 || began.elapsed() < time {
                     let sent = Instant::now();
                     match &work {
-                        Work::Put(first) => client.put((first + number, latency.count()), SMALL).await?,
+                        Work::Put(first) => {
+                            let name = (first + number, latency.count());
+                            client.put(name, client.store.bytes(name, SMALL)).await?
+                        }
                         Work::Get(names, ranks) => {
                             let rank = ranks.map(|ranks| ranks.sample(&mut rand::rng()) as usize - 1);
-                            client
-                                .get(names[rank.unwrap_or(rand::random_range(..names.len()))], SMALL)
-                                .await?
+                            let name = names[rank.unwrap_or(rand::random_range(..names.len()))];
+                            client.get(name, client.store.bytes(name, SMALL)).await?
                         }
                     }
                     latency.record(sent.elapsed());
@@ -155,12 +162,16 @@ impl Run<'_> {
         (self.print)(Figure::new(format!("{what}: p99"), all.ms(0.99), "ms")).map(|()| counts)
     }
 
+    /// Making the bytes is not timed, and they are compared as they come.
     async fn large(&self, clients: usize, folder: usize) -> Result<()> {
+        let all: Vec<_> =
+            (0..clients).map(|number| self.store.bytes((folder, number as u64), LARGE)).collect();
         for (verb, is_put) in [("puts", true), ("gets", false)] {
             let began = Instant::now();
-            let once = |number| {
-                let (mut client, name) = (self.client(number), (folder, number as u64));
-                async move { if is_put { client.put(name, LARGE).await } else { client.get(name, LARGE).await } }
+            let once = |number: usize| {
+                let (mut client, name, data) =
+                    (self.client(number), (folder, number as u64), all[number].clone());
+                async move { if is_put { client.put(name, data).await } else { client.get(name, data).await } }
             };
             self.pool.each(clients, once).await?;
             let rate = (clients * LARGE) as f64 / 1e6 / began.elapsed().as_secs_f64();

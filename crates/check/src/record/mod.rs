@@ -6,6 +6,7 @@ mod exchange;
 mod last;
 mod mounted;
 mod reads;
+mod s3;
 mod siblings;
 mod snapshots;
 mod stalls;
@@ -73,6 +74,9 @@ pub struct Through {
     /// There, contend with other mounts for open files, names and locks
     #[arg(long, requires = "mount")]
     pub contend: bool,
+    /// Work through the S3 endpoints of the first client file's site, which a file like SITE.s3.env names
+    #[arg(long, value_name = "FILE", conflicts_with = "mount")]
+    pub s3: Option<PathBuf>,
 }
 
 pub fn container(seed: u64) -> String {
@@ -146,6 +150,10 @@ pub async fn record(target: &Target, workload: &Workload, through: &Through) -> 
             workers.spawn_blocking(move || program.work(pace, end));
         }
         workers.spawn(contend(process.clone(), seeds, end));
+    } else if let Some(file) = &through.s3 {
+        for _ in 0..workload.sessions {
+            workers.spawn(s3::work(process.clone(), file.clone(), StdRng::from_rng(&mut seeds), pace, end));
+        }
     } else {
         for number in 0..usize::from(workload.sessions) {
             workers.spawn(work(process.clone(), number, StdRng::from_rng(&mut seeds), pace, end));

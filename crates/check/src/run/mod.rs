@@ -48,6 +48,9 @@ pub struct Options {
     /// Also work through three mounts at each site
     #[arg(long)]
     pub mounts: bool,
+    /// Also work through two S3 endpoints at each site
+    #[arg(long, conflicts_with = "restore")]
+    pub s3: bool,
     /// Keep one node of each site dead, while others are killed and paused
     #[arg(long, conflicts_with_all = ["faults", "destroy", "restore"])]
     pub one_dead: bool,
@@ -94,6 +97,9 @@ async fn run_in(dir: &Path, options: &Options, program: &Program) -> Result<Repo
     let settings = Settings { gateways: if options.gateways { 2 } else { 0 }, ..node_settings() };
     let shape = plait_dev::Options { nodes: options.nodes, node_links: true, settings, ..Default::default() };
     let cluster = Cluster::create(&dir.join("cluster"), &shape, program.clone())?.down_on_drop();
+    if options.s3 {
+        cluster.add_s3()?;
+    }
     cluster.up()?;
 
     let destroyed = Nemesis::start(&cluster, &records, options, program)?.run().await?;

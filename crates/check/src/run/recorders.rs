@@ -31,6 +31,8 @@ pub struct Recorder {
     stem: PathBuf,
     /// Where it has a mount made to work through.
     mount: Option<PathBuf>,
+    /// The file that names its S3 endpoints.
+    s3: Option<PathBuf>,
     /// Its site is destroyed, or may have lost its writes.
     is_stranded: bool,
     starts: u32,
@@ -44,15 +46,16 @@ impl Recorder {
         clients: Vec<PathBuf>,
         stem: PathBuf,
         mount: Option<PathBuf>,
+        s3: Option<PathBuf>,
     ) -> Result<Self> {
         let (program, options) = (program.clone(), options.clone());
         let mut recorder =
-            Self { program, options, clients, stem, mount, is_stranded: false, starts: 0, child: None };
+            Self { program, options, clients, stem, mount, s3, is_stranded: false, starts: 0, child: None };
         recorder.start().map(|()| recorder)
     }
 
     /// One process for each site, and one with sessions at all, whose tokens outrun the WAN. The
-    /// former have limited credentials.
+    /// former have limited credentials. If the options ask for it, one more at each site works through S3.
     pub fn start_all(
         cluster: &Cluster,
         records: &Path,
@@ -64,9 +67,13 @@ impl Recorder {
         let start = |(name, sites): (&str, &[String])| {
             let client = if sites.len() == 1 { access::limited_client } else { Cluster::client_file };
             let clients = sites.iter().map(|site| client(cluster, site)).collect();
-            Self::launch(program, options, clients, records.join(name), None)
+            Self::launch(program, options, clients, records.join(name), None, None)
         };
-        local.chain([("everywhere", &sites[..])]).map(start).collect()
+        let through_s3 = sites.iter().filter(|_| options.s3).map(|site| {
+            let (clients, stem) = (vec![cluster.client_file(site)], records.join(format!("s3-{site}")));
+            Self::launch(program, options, clients, stem, None, Some(cluster.s3_env_file(site)))
+        });
+        local.chain([("everywhere", &sites[..])]).map(start).chain(through_s3).collect()
     }
 
     /// If the options ask for them, three processes for each site, each under `plait run`, of which two contend.
@@ -81,7 +88,7 @@ impl Recorder {
             let (name, clients) = (format!("{kind}-{site}"), vec![cluster.client_file(site)]);
             let (stem, dir) = (records.join(&name), records.with_file_name(name));
             std::fs::create_dir(&dir)?;
-            let mut recorder = Self::launch(program, options, clients, stem, Some(dir))?;
+            let mut recorder = Self::launch(program, options, clients, stem, Some(dir), None)?;
             while !recorder.stem.with_extension("1").exists() {
                 let ended = recorder.child.as_mut().map(Child::try_status).transpose()?.flatten();
                 ensure!(ended.is_none(), "the mount at {site} did not start");
@@ -109,6 +116,7 @@ impl Recorder {
         }
         command.args(["check", "record"]).args(&self.clients);
         command.args(self.mount.iter().flat_map(|dir| [Path::new("--mount"), dir]));
+        command.args(self.s3.iter().flat_map(|file| [Path::new("--s3"), file]));
         command.args(self.contends().then_some("--contend"));
         command.arg("--output").arg(self.stem.with_extension(self.starts.to_string()));
         command.arg(format!("--seed={}", self.options.seed));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::{Request, Response, Uri, header};
 use hyper_util::rt::TokioIo;
@@ -43,7 +44,17 @@ impl S3Settings {
 pub struct S3Client(Vec<(String, SendRequest<Full<Bytes>>)>);
 
 impl S3Client {
-    pub async fn send<'a, A: S3Action<'a>>(&mut self, mut action: A, body: Bytes) -> Result<Response<Bytes>> {
+    pub async fn send<'a>(&mut self, action: impl S3Action<'a>, body: Bytes) -> Result<Response<Bytes>> {
+        let (head, body) = self.start(action, body).await?.into_parts();
+        Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
+    }
+
+    /// The response must be read or dropped before the next request.
+    pub async fn start<'a, A: S3Action<'a>>(
+        &mut self,
+        mut action: A,
+        body: Bytes,
+    ) -> Result<Response<Incoming>> {
         let url = Uri::try_from(String::from(action.sign(SIGNED_FOR)))?;
         let (host, path) = url.authority().zip(url.path_and_query()).context("a signed URL is incomplete")?;
         let request = Request::builder().method(A::METHOD.to_str()).uri(path.clone());
@@ -51,10 +62,9 @@ impl S3Client {
             action.headers_mut().iter().fold(request, |request, (name, value)| request.header(name, value));
         let request = request.header(header::HOST, host.as_str()).body(Full::new(body))?;
         let (host, mut connection) = self.take_connection(host.as_str()).await?;
-        let (head, body) = connection.send_request(request).await?.into_parts();
-        let body = body.collect().await?.to_bytes();
+        let response = connection.send_request(request).await?;
         self.0.push((host, connection));
-        Ok(Response::from_parts(head, body))
+        Ok(response)
     }
 
     async fn take_connection(&mut self, host: &str) -> Result<(String, SendRequest<Full<Bytes>>)> {
