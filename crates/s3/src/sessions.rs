@@ -29,7 +29,6 @@ pub struct ReadSession {
     refreshes: Batcher<(), ()>,
     looks: Batcher<Vec<Path>, Seen>,
     was_written: AtomicBool,
-    pub gets: Batcher<Path, Arc<HashMap<Path, plait_client::Content>>>,
 }
 
 pub struct WriteSession {
@@ -62,13 +61,7 @@ impl From<Session> for ReadSession {
             let found = records(&session.latest(), paths.into_iter().collect()).await?;
             Ok(Arc::new(found.map(|stat| (stat.path.clone(), stat)).collect()))
         });
-        let gets = batched(&session, 2, |session, paths: Vec<Path>| async move {
-            let paths: HashSet<_> = paths.into_iter().collect();
-            session.refresh().await?;
-            let found = session.latest().read_many(paths, 0, Some(16 << 10)).await?.into_iter().flatten();
-            Ok(Arc::new(found.map(|it| (it.stat.path.clone(), it)).collect()))
-        });
-        Self { session, gets, refreshes, looks, was_written: false.into() }
+        Self { session, refreshes, looks, was_written: false.into() }
     }
 }
 

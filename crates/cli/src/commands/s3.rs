@@ -42,7 +42,7 @@ pub struct Command {
     #[arg(long, value_name = "TIME", default_value = "1day", value_parser = humantime::parse_duration)]
     abandon_after: Duration,
     /// Threads that serve requests [default: one for each core, up to 8]
-    #[arg(long, value_name = "N", env = "PLAIT_S3_THREADS")]
+    #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
 }
 

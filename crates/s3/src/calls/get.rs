@@ -74,37 +74,6 @@ impl Wanted<'_> {
 
     /// One read, unless it takes the object's attributes to tell where the bytes begin.
     async fn open(&self, bucket: &Bucket<'_>) -> Result<Option<Download>> {
-        static WAY: std::sync::LazyLock<String> =
-            std::sync::LazyLock::new(|| std::env::var("PLAIT_S3_GET").unwrap_or_default());
-        if self.has_body
-            && self.range.is_none()
-            && self.part.is_none()
-            && !WAY.is_empty()
-            && let Ok(key) = Key::parse(self.key)
-        {
-            if *WAY == "batch" {
-                if let Some(it) = bucket.reader.gets.call(key.path.clone()).await?.get(&key.path).cloned()
-                    && key.names(&it.stat)
-                    && it.stat.size == it.data.len() as u64
-                {
-                    return Ok(Some(Download {
-                        stat: it.stat,
-                        chunks: futures::stream::iter([Ok(it.data)]).boxed(),
-                    }));
-                }
-            } else {
-                let reader = bucket.reader.latest();
-                let before = reader.session().horizon().views;
-                let (fresh, ahead) =
-                    futures::join!(bucket.reader.fresh(), Box::pin(bucket::open(&reader, &key, 0, None)));
-                fresh?;
-                return if reader.session().horizon().views == before {
-                    ahead
-                } else {
-                    Box::pin(bucket::open(&reader, &key, 0, None)).await
-                };
-            }
-        }
         let reader = bucket.reader.fresh().await?;
         let Ok(key) = Key::parse(self.key) else { return Ok(None) };
         let is_plain = self.part.is_none() && !self.headers.contains_key(header::IF_RANGE);
