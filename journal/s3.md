@@ -10,7 +10,7 @@ Nextflow, htslib, DuckDB and rclone speak S3 and carry no token. Their requests 
 | --- | --- |
 | A session for each connection | Clients pool connections, and a balancer spreads them. Not built. |
 | Reply at the acknowledgement | Another endpoint's session would miss the write until the next round. Not built. |
-| Refresh before each request, and publish before each reply | Strong within a site, but a put does not follow from what its client read elsewhere. MUTANT |
+| Refresh before each request, and publish before each reply | Strong within a site, but a put does not follow from what its client read elsewhere. Built so, it fails the checker and the test across buckets. |
 | That, and each write depends on the whole published cut | Kept. Other sites show an S3 write only after all that its site had published before. |
 
 Reads use sessions that never write, since a session shows its own unpublished writes. Concurrent requests of one thread, user and bucket share a refresh, a look at their paths and a publication.
@@ -54,7 +54,9 @@ outside ASCII (RFC 2047 here), a key with a control character (404 here, not 400
 
 ## The history checker
 
-`plait check run --s3` holds each S3 client to a session's promises, while it picks an endpoint at random for each request. CHECKER
+`plait check run --s3` holds each S3 client to a session's promises, while it picks an endpoint at random for each request. 
+Two runs passed: 75 s with faults from the whole deck (2,919 writes and 11,699 reads through S3), and 130 s with kills, full disks, quotas and a destroyed site.
+Its S3 clients put, upload in parts, delete and get. They do not list, copy or state conditions, and it cannot be combined with `--restore`.
 
 ## Speed
 
@@ -87,5 +89,5 @@ Tried on a loaded machine, once each, where only processor time means much:
 | A read beside the refresh, repeated if the cut has moved | 86 | 70 |
 | The first, with four threads in each endpoint instead of eight | 63 | 57 |
 
-The first row was 118 and 93 a few minutes earlier, so nothing here is settled. The second and third can read an object twice, and neither was timed on an idle machine. EXPERIMENT has them.
+The first row was 118 and 93 a few minutes earlier, so nothing here is settled. The second and third can read an object twice, and neither was timed on an idle machine. The commit "Try two other ways to serve small gets through S3" has them.
 Next to try: fewer threads, one trip for the refresh and the whole cut, and several connections for one large get.

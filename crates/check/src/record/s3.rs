@@ -92,9 +92,9 @@ impl<'a> Client<'a> {
         let (outcome, event) = match failure.map(|response| response.status()) {
             Ok(StatusCode::SERVICE_UNAVAILABLE) => (Outcome::Raised, failed(format!("Unavailable({error})"))),
             // The status is the same whether or not a node may have stored it.
-            Ok(StatusCode::INSUFFICIENT_STORAGE) => (Outcome::Raised, failed(error)),
+            Ok(StatusCode::INSUFFICIENT_STORAGE) => (Outcome::Raised, failed(format!("NoSpace({error})"))),
             Ok(StatusCode::FORBIDDEN) if error.contains("QuotaExceeded") => {
-                (Outcome::OverQuota, failed(error))
+                (Outcome::OverQuota, failed(format!("OverQuota({error})")))
             }
             _ => (Outcome::Raised, Event::Broke(Rule::Errors, format!("a request to S3 failed: {error}"))),
         };
