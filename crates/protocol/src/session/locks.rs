@@ -30,6 +30,8 @@ struct Holding {
     is_lost: bool,
     /// It last asked for a [`Span::CREATION`].
     is_creation: bool,
+    /// Its rename is queued, and gives it up without waiting for later writes. So those must not name it.
+    is_spent: bool,
     /// Where its writes ended at its last release. A renewal may be the first that a voter hears of that.
     wrote: Option<Position>,
     due: Now,
@@ -127,7 +129,9 @@ impl<W> Locks<W> {
             let upwards: Vec<_> = [edit.path.clone()].into_iter().chain(above).collect();
             let names = upwards.iter().take(if is_rename { usize::MAX } else { 1 });
             let asks = |(_, claim): &(_, &Holding)| {
-                !claim.is_creation && (is_rename || claim.is_lost || time > claim.unasked_until)
+                !claim.is_creation
+                    && !claim.is_spent
+                    && (is_rename || claim.is_lost || time > claim.unasked_until)
             };
             let names: Vec<_> = names.filter_map(|name| holding(LockKind::Name, name)).filter(asks).collect();
             if !names.is_empty() {
@@ -136,20 +140,26 @@ impl<W> Locks<W> {
                 );
             }
         }
-        if is_rename {
-            return Self::grants(self.on_files().chain(claims));
-        }
         // The node refuses a lost claim, which the session then tries to regain.
         let held = claims.into_iter().filter(|(_, claim)| !claim.held.is_empty());
         let claims = held.filter_map(|(&key, claim)| Some(Grant { key, version: claim.granted? }));
         Ok(Self::grants(self.on_files())?.into_iter().chain(claims).collect())
     }
 
+    /// A rename has named these.
+    pub fn spend(&mut self, grants: &[Grant]) {
+        for grant in grants.iter().filter(|grant| grant.key.kind == LockKind::Name) {
+            self.holdings.entry(grant.key).and_modify(|claim| claim.is_spent = true);
+        }
+    }
+
     /// The grants of the claim under which the operation `seq` changes `path`, if any.
     pub fn claim_of(&self, path: &Path, seq: Seq) -> Vec<Grant> {
         let grant = |key| {
-            let holding =
-                self.holdings.get(&key).filter(|holding| holding.since < seq && !holding.is_creation)?;
+            let holding = self
+                .holdings
+                .get(&key)
+                .filter(|holding| holding.since < seq && !holding.is_creation && !holding.is_spent)?;
             Some(Grant { key, version: holding.granted? })
         };
         let Some(name) = grant(LockKey::new(LockKind::Name, path)) else { return Vec::new() };
@@ -161,6 +171,12 @@ impl<W> Locks<W> {
     /// A time that is later than all that the session's claim of `path` can have found there.
     pub fn claimed_at(&self, path: &Path) -> Time {
         self.holdings.get(&LockKey::new(LockKind::Name, path)).map_or(0, |claim| claim.unasked_until)
+    }
+
+    /// Whether the session has claimed `path` for a change that may replace nothing.
+    pub fn must_be_new(&self, path: &Path) -> bool {
+        let key = LockKey::new(LockKind::Name, path);
+        !self.holdings.contains_key(&key) || self.telling(key).held.contains(&Span::whole(true))
     }
 
     fn telling(&self, key: LockKey) -> Telling {
@@ -256,7 +272,7 @@ impl<W> Session<W> {
                 let unasked_until = if key.kind == LockKind::Name { later(clock, UNASKED) } else { 0 };
                 let holding = self.locks.revise(key);
                 (holding.unasked_until, holding.is_creation) = (unasked_until, want == Span::CREATION);
-                (holding.wants, holding.due) = (true, now + RENEW_EVERY);
+                (holding.wants, holding.is_spent, holding.due) = (true, false, now + RENEW_EVERY);
                 let is_early = self.is_early();
                 let telling =
                     Telling { want: Some(want), unasked_until, is_early, ..self.locks.telling(key) };

@@ -82,6 +82,10 @@ impl Outbox {
         self.queue.iter_mut().map(|queued| &mut queued.op)
     }
 
+    pub fn get(&self, seq: Seq) -> Option<&Op> {
+        Some(&self.queue[self.queue.binary_search_by_key(&seq, |queued| queued.op.seq).ok()?].op)
+    }
+
     /// The operation that goes out next.
     pub fn unsent(&self) -> Option<&Op> {
         self.queue.get(self.sent).map(|queued| &queued.op)

@@ -1,14 +1,14 @@
-//! Finishes a creation or a removal whose claim was lost, as in a restart of the site.
+//! Finishes a creation, a removal or a file's rename whose claim was lost, as in a restart of the site.
 //!
 //! The session asks for the locks again and looks at the name. If nobody else has changed that, the write goes out once
 //! more with its old order key, so it counts once however many nodes have stored it. The new grants serve only the queued
 //! writes. To all other callers the locks stay lost.
 
 use plait_model::query::{Detail, Stat};
-use plait_model::{Change, OrderKey, Path, SessionId, Time, path};
+use plait_model::{Change, Kind, OrderKey, Path, SessionId, Time, path};
 
 use super::Session;
-use crate::wire::client::{At, Call, CallId, Op, Read, Request, Response, Seq, Value};
+use crate::wire::client::{At, Call, CallId, Edit, Op, Read, Request, Response, Seq, Value};
 use crate::wire::locks::{Grant, LockKey, LockKind, Ruling};
 use crate::{Error, Now, ms};
 
@@ -18,6 +18,8 @@ const ATTEMPTS: u32 = 100;
 /// What to ask next, once the locks are regained.
 enum Question {
     Name,
+    /// It is a rename, so both of its names count.
+    Ends,
     /// What it removes has gone.
     WhoRemoved,
     /// It removes a directory, and no panel knows the names in one.
@@ -50,12 +52,31 @@ impl Reclaim {
     }
 }
 
-/// Renames find out for themselves what became of them.
+/// The put and the departure of a rename that moves one file in one operation.
+pub(super) fn ends_of(op: &Op) -> Option<(&Edit, &Edit)> {
+    match &op.edits[..] {
+        [put @ Edit { change: Change::Put { attrs, .. }, .. }, from]
+            if attrs.kind == Kind::File && from.change.departure().is_some() && !op.more =>
+        {
+            let is_claimed = |edit: &Edit| {
+                op.locks.iter().any(|grant| grant.key == LockKey::new(LockKind::Name, &edit.path))
+            };
+            (is_claimed(put) && is_claimed(from)).then_some((put, from))
+        }
+        _ => None,
+    }
+}
+
+fn parent_of(path: &Path) -> Option<Path> {
+    path::ancestors(path.as_bytes()).find_map(|dir| Path::file(dir).ok())
+}
+
+/// Other renames find out for themselves what became of them.
 pub(super) fn is_reclaimable(op: &Op) -> bool {
     op.locks.iter().any(|grant| grant.key.kind == LockKind::Name)
         && op.locks.iter().all(|grant| !grant.key.kind.is_on_file())
         && !op.edits.is_empty()
-        && op.source.is_none()
+        && (op.source.is_none() || ends_of(op).is_some())
 }
 
 impl<W> Session<W> {
@@ -70,7 +91,7 @@ impl<W> Session<W> {
             seq: op.seq,
             path,
             key: OrderKey { time: op.time, session: self.id },
-            question: Question::Name,
+            question: if ends_of(op).is_some() { Question::Ends } else { Question::Name },
             removes,
             lost: op.locks.clone(),
             regained: Vec::new(),
@@ -103,8 +124,13 @@ impl<W> Session<W> {
                 (Call::Read { at: At::Latest, read }, None)
             }
             (None, Question::Name) => {
-                let parent = path::ancestors(reclaim.path.as_bytes()).find_map(|dir| Path::file(dir).ok());
-                let paths = [reclaim.path.clone()].into_iter().chain(parent).collect();
+                let paths = [reclaim.path.clone()].into_iter().chain(parent_of(&reclaim.path)).collect();
+                (Call::Read { at: At::Latest, read: Read::Stat(paths) }, None)
+            }
+            (None, Question::Ends) => {
+                let Some((to, from)) = self.outbox.get(reclaim.seq).and_then(ends_of) else { return };
+                let parent = parent_of(&to.path).filter(|dir| from.path.below(dir).is_none());
+                let paths = [to.path.clone(), from.path.clone()].into_iter().chain(parent).collect();
                 (Call::Read { at: At::Latest, read: Read::Stat(paths) }, None)
             }
         };
@@ -167,10 +193,28 @@ impl<W> Session<W> {
     fn still_holds(&self, reclaim: &Reclaim, found: &[Option<Stat>]) -> bool {
         let began = |stat: &Stat| stat.lineage.born.or(stat.last);
         match (found, reclaim.removes) {
+            _ if matches!(reclaim.question, Question::Ends) => self.may_still_rename(reclaim, found),
             ([Some(stat), ..], None) => began(stat).is_some_and(|key| key.session == self.id),
             ([None, parent @ ..], None) => parent.iter().all(Option::is_some),
             ([Some(stat), ..], Some(claimed)) => began(stat).is_none_or(|key| key.time <= claimed),
             _ => false,
         }
+    }
+
+    /// Whether the rename has taken effect, or takes all that its source has and sorts after all that its target has.
+    fn may_still_rename(&self, reclaim: &Reclaim, found: &[Option<Stat>]) -> bool {
+        let departure = self.outbox.get(reclaim.seq).and_then(|op| ends_of(op)?.1.change.departure());
+        let (Some(departure), [target, source, parent @ ..]) = (departure, found) else { return false };
+        let is_taken = |stat: &Stat| {
+            let mut taken = departure.moved.through.iter().chain(&departure.moved.seen);
+            stat.lineage.born == Some(departure.began) && taken.any(|&key| Some(key) == stat.last)
+        };
+        let is_replaced = |stat: &Stat| {
+            !stat.is_dir() && stat.last < Some(reclaim.key) && !self.locks.must_be_new(&reclaim.path)
+        };
+        target.as_ref().is_some_and(|stat| stat.lineage.born == Some(reclaim.key))
+            || (source.as_ref().is_some_and(is_taken)
+                && target.as_ref().is_none_or(is_replaced)
+                && parent.iter().all(Option::is_some))
     }
 }

@@ -3,9 +3,9 @@
 use plait_model::Time;
 
 use super::Session;
-use super::reclaim::is_reclaimable;
+use super::reclaim::{ends_of, is_reclaimable};
 use crate::Error;
-use crate::wire::client::{Request, Seq};
+use crate::wire::client::{Op, Request, Seq};
 
 impl<W> Session<W> {
     /// For an owner that decides for itself which later writes a failed one rules out.
@@ -26,8 +26,9 @@ impl<W> Session<W> {
 
     pub(super) fn refused(&mut self, seq: Seq, mut error: Error, elsewhere: bool) {
         self.outbox.rewind(seq);
-        // An owner that outlasts refusals also outlasts a site that waits, and so does a claimed write.
-        let waits = self.outlasts_refusals || self.outbox.unsent().is_some_and(is_reclaimable);
+        // An owner that outlasts refusals also outlasts a site that waits, and so does a claimed creation or removal.
+        let is_patient = |op: &Op| is_reclaimable(op) && ends_of(op).is_none();
+        let waits = self.outlasts_refusals || self.outbox.unsent().is_some_and(is_patient);
         if elsewhere || (waits && matches!(error, Error::Unavailable(_))) {
             return self.leave(&error.to_string());
         } else if error == Error::LockLost && self.begin_reclaim() {

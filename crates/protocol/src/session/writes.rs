@@ -29,6 +29,12 @@ pub struct Draft {
     pub series: Option<Series>,
 }
 
+impl Draft {
+    pub(super) fn is_rename(&self) -> bool {
+        matches!(&self.edits[..], [put, from, ..] if put.change.is_put() && from.change.moved().is_some())
+    }
+}
+
 /// Waits for the operations up to `seq`.
 pub(super) struct Waiting<W> {
     pub seq: Seq,
@@ -67,6 +73,9 @@ impl<W> Session<W> {
                 return self.events.push_back(Event::Done(waiter, Err(error)));
             }
         };
+        if drafts.peek().is_some_and(Draft::is_rename) {
+            self.locks.spend(&locks);
+        }
         self.keep_apart(&locks);
         self.begin_waiting(now);
         let idle = self.outbox.is_empty();

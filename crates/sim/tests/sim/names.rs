@@ -204,3 +204,23 @@ fn a_rename_that_is_held_up_past_its_claim_fails_if_its_target_was_created() {
         assert!(matches!(held_up(sim, "task", "late", creating).await, Err(Error::Unavailable(_))));
     });
 }
+
+#[test]
+fn a_rename_that_loses_its_claim_keeps_its_place_before_the_writes_that_follow_it() {
+    case(&[THREE, THREE], async |sim| {
+        let client = open(&sim.with_timeout(ms(30_000)), node(0, 0)).await;
+        for step in 0..8 {
+            let (from, to) = (format!("d/{step}.tmp"), format!("d/{step}"));
+            client.put(&from, "put ").await.unwrap();
+            let appending = async {
+                let queued = client.start(&to, append("tail")).await.unwrap();
+                sim.sleep(Duration::from_micros(400) * step).await;
+                restart_site(sim, SiteId(0));
+                queued.acknowledged().await
+            };
+            assert_eq!(join(client.mv(&from, &to), appending).await, (Ok(()), Ok(())));
+            assert_eq!(text(&client, &to).await.unwrap(), "put tail");
+            assert_eq!(text(&client, &from).await, None);
+        }
+    });
+}
