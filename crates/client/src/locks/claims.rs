@@ -176,7 +176,7 @@ impl Claim {
         self
     }
 
-    fn is_covered_by(&self, marks: &[CutName]) -> bool {
+    pub(crate) fn is_covered_by(&self, marks: &[CutName]) -> bool {
         !marks.is_empty() && are_covered(&self.enough, marks)
     }
 }

@@ -12,6 +12,7 @@ use plait_protocol::wire::locks::{LEASE, Span};
 use plait_protocol::{Error, Now};
 use tokio::runtime::Handle;
 
+use super::own_put::Untouched;
 use super::writers::{PATIENCE, if_prompt, outermost};
 use super::{FirstRead, Relocation};
 use crate::locks::Wants;
@@ -47,6 +48,12 @@ struct Sent {
     first: Stat,
 }
 
+/// What was read beside the claim.
+enum Ahead {
+    Layout(FirstRead),
+    OwnPut(Untouched),
+}
+
 /// A rename under way. It holds its claim until it is finished or dropped.
 pub struct Rename {
     session: Session,
@@ -63,7 +70,7 @@ pub struct Rename {
     claimed: Now,
     /// That claim has been lost, and [`Self::claim`] is a later one.
     is_recovered: bool,
-    ahead: Option<FirstRead>,
+    ahead: Option<Ahead>,
 }
 
 impl Rename {
@@ -110,11 +117,13 @@ impl Rename {
         let (ends, moves) = ([from.clone(), to.clone()], session.0.trees.moves());
         let reads_ahead = rules.reads_ahead && !rules.is_dir && !rules.is_exclusive && !session.is_early();
         let read = || async {
-            if reads_ahead && session.is_writing_at(&ends) {
+            if reads_ahead && let Some(file) = session.find_own_put(&ends).await {
+                return Ok(Some(Ahead::OwnPut(file)));
+            } else if reads_ahead && session.is_writing_at(&ends) {
                 _ = session.port().drain(patience).await;
             }
             let is_quiet = reads_ahead && !session.is_writing_at(&ends);
-            Ok(if is_quiet { session.read_ends(ends.clone()).await.ok() } else { None })
+            Ok(if is_quiet { session.read_ends(ends.clone()).await.ok().map(Ahead::Layout) } else { None })
         };
         let (claim, ahead) = match session.acquire_beside(wants(Span::RESERVATION), patience, read).await {
             Err(Error::Unavailable(_)) if !is_patient => {
@@ -123,9 +132,12 @@ impl Rename {
             acquired => acquired?,
         };
         // No grant tells of the session's own moves of directories.
-        let is_current = |read: &FirstRead| {
-            read.view.view().is_some_and(|view| claim.is_met_by(&view.cut))
-                && session.0.trees.moves() == moves
+        let is_current = |ahead: &Ahead| {
+            let is_met = match ahead {
+                Ahead::Layout(read) => read.view.view().is_some_and(|view| claim.is_met_by(&view.cut)),
+                Ahead::OwnPut(file) => claim.is_covered_by(file.mark.as_slice()),
+            };
+            is_met && session.0.trees.moves() == moves
         };
         (self.ahead, self.claim) = (ahead.filter(is_current), Some(claim));
         // No panel knows the names in a directory.
@@ -192,7 +204,7 @@ impl Rename {
         needs_links: &mut bool,
     ) -> Result<Option<Renamed>> {
         let (ahead, session, mut first, mut sources) = (self.ahead.take(), &self.session, None, Vec::new());
-        let check = async { if kind == Relocation::Rename { self.check_ends().await } else { Ok(()) } };
+        let check = || async { if kind == Relocation::Rename { self.check_ends().await } else { Ok(()) } };
         let note = |stat: &Stat| {
             if self.links.is_none() && stat.ties.names().iter().any(|name| name.below(&self.from).is_none()) {
                 *needs_links = true;
@@ -203,7 +215,17 @@ impl Rename {
             each(stat)
         };
         let ends = [self.from.as_bytes(), self.to.as_bytes()];
-        let outcome = match session.start_relocating(check, ahead, ends, kind, note).await {
+        let is_own_put = matches!(ahead, Some(Ahead::OwnPut(_)));
+        let started = match ahead {
+            Some(Ahead::OwnPut(file)) if session.can_move(&file) => {
+                session.start_moving(file, &self.to, note).await.map(Some)
+            }
+            Some(Ahead::Layout(read)) => {
+                Box::pin(session.start_relocating(check(), Some(read), ends, kind, note)).await
+            }
+            _ => Box::pin(session.start_relocating(check(), None, ends, kind, note)).await,
+        };
+        let outcome = match started {
             _ if *needs_links => return Ok(None),
             Ok(None) => return Ok(None),
             Ok(Some(pending)) => {
@@ -220,6 +242,7 @@ impl Rename {
             Err(Error::LockLost) if self.session.confirm_locks().await.is_ok() => {
                 Ok(Some(Renamed::Interrupted))
             }
+            Err(Error::Expired(_)) if is_own_put => Ok(Some(Renamed::Interrupted)),
             Err(error) => {
                 // A drop would only queue the release, and the program may end next.
                 if let Some(claim) = self.claim.take_if(|_| !matches!(error, Error::Unavailable(_))) {

@@ -224,14 +224,14 @@ impl Author {
         self.end.saturating_sub(self.sealed) > CONGESTED
     }
 
-    /// Adds an operation to the open batch, or refuses it and changes nothing.
+    /// Adds an operation to the open batch, or refuses it and changes nothing. Gives the place of its payload.
     pub fn append(
         &mut self,
         cx: &mut Context,
         log: &mut Log,
         mut op: Op,
         claims: &Claims,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<Piece>, Error> {
         if op.payload.as_ref().is_some_and(|payload| !payload.is_intact()) {
             return Err(Error::Invalid("the data does not match its checksum".into()));
         }
@@ -251,6 +251,7 @@ impl Author {
             .payload
             .as_ref()
             .map(|payload| payload.stored_at(self.lane, self.end + self.data.len() as u64));
+        let block = staged;
         if let Some(piece) = staged.take_if(|_| !op.edits.is_empty()) {
             let takes_none = || Error::Invalid("this change takes no data".into());
             for edit in &mut op.edits {
@@ -333,7 +334,7 @@ impl Author {
         } else if let Some(at) = self.closes_at(cx) {
             cx.wake_at(at);
         }
-        Ok(())
+        Ok(block)
     }
 
     fn encode(

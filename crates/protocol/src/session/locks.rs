@@ -120,7 +120,7 @@ impl<W> Locks<W> {
         let Some(draft) = draft.filter(|draft| !draft.edits.is_empty() && !self.is_empty()) else {
             return Ok(Vec::new());
         };
-        let is_rename = draft.lease.as_ref().is_some_and(|lease| lease.cut().is_some());
+        let is_rename = draft.is_rename() || draft.lease.as_ref().is_some_and(|lease| lease.cut().is_some());
         let holding = |kind, path: &Path| self.holdings.get_key_value(&LockKey::new(kind, path));
         let mut claims = BTreeMap::new();
         // A rename's first three edits are at or below both of its ends.

@@ -1,9 +1,12 @@
 //! A session's unacknowledged operations. Each stays until it is acknowledged or certainly not stored.
 
+mod own_puts;
+
 use std::collections::VecDeque;
 
 use plait_model::{Deps, Path, Time};
 
+use self::own_puts::OwnPuts;
 use super::{Past, Series};
 use crate::wire::client::{Op, Seq};
 use crate::wire::locks::{Grant, LockKind};
@@ -36,6 +39,7 @@ pub struct Outbox {
     pub has_edited: bool,
     /// The times of the renames that were dropped although an earlier log may have stored them.
     set_aside: Vec<Time>,
+    own_puts: OwnPuts,
 }
 
 fn cost(op: &Op) -> usize {
@@ -96,7 +100,8 @@ impl Outbox {
         self.ops_mut().filter(|op| op.locks == old).for_each(|op| op.locks = new.to_vec());
     }
 
-    pub fn push(&mut self, now: Now, op: Op, series: Option<Series>) {
+    pub fn push(&mut self, now: Now, mut op: Op, series: Option<Series>) {
+        self.own_puts.fill(&mut op);
         self.bytes += cost(&op);
         self.queue.push_back(Queued { op, series, since: now, attempts: 0, is_abandoned: false });
     }
@@ -124,7 +129,10 @@ impl Outbox {
         let count = self.queue.partition_point(|queued| queued.op.seq <= seq).min(self.sent);
         let since = self.queue.get(count.checked_sub(1)?).filter(|last| !last.op.more)?.since;
         self.has_edited = self.has_edited || self.queue.range(..count).any(|it| !it.op.edits.is_empty());
-        self.bytes -= self.queue.drain(..count).map(|queued| cost(&queued.op)).sum::<usize>();
+        for queued in self.queue.drain(..count) {
+            self.bytes -= cost(&queued.op);
+            self.own_puts.note(queued);
+        }
         self.sent -= count;
         Some(since)
     }
@@ -152,7 +160,7 @@ impl Outbox {
     pub fn set_rename_aside(&mut self) -> bool {
         let is_one = |Queued { op, is_abandoned, .. }: &&Queued| {
             !is_abandoned
-                && op.source.is_some()
+                && (op.source.is_some() || super::reclaim::ends_of(op).is_some())
                 && op.locks.iter().any(|grant| grant.key.kind == LockKind::Name)
                 && op.locks.iter().all(|grant| !grant.key.kind.is_on_file())
                 && op.edits.iter().any(|edit| edit.change.moved().is_some())
@@ -182,7 +190,8 @@ impl Outbox {
         let is_change = self.queue.get(self.sent).is_some_and(|first| !first.op.edits.is_empty());
         for mut queued in self.queue.split_off(self.sent) {
             let follows = queued.series.as_ref().is_some_and(|series| series.refusal().is_some());
-            if refused || follows || (is_change && is_refused_alike(&queued.op, error)) {
+            let lacks_put = queued.op.awaited_put().is_some_and(|time| !self.has_put(time));
+            if refused || follows || lacks_put || (is_change && is_refused_alike(&queued.op, error)) {
                 queued.series.iter().for_each(|series| series.refuse(error));
                 refused = queued.op.more;
                 self.bytes -= cost(&queued.op);

@@ -30,6 +30,11 @@ pub struct Draft {
 }
 
 impl Draft {
+    /// See [`Op::awaited_put`].
+    pub(super) fn own_put(&self) -> Option<plait_model::Time> {
+        crate::own_put::awaited_by(&self.edits)
+    }
+
     pub(super) fn is_rename(&self) -> bool {
         matches!(&self.edits[..], [put, from, ..] if put.change.is_put() && from.change.moved().is_some())
     }
@@ -64,6 +69,10 @@ impl<W> Session<W> {
             drafts.peek().and_then(|draft| draft.series.clone().or_else(|| draft.lease.as_ref()?.series()));
         if let Some(error) = self.ended.as_ref().or(series.as_ref().and_then(Series::refusal)) {
             return self.events.push_back(Event::Done(waiter, Err(error.clone())));
+        }
+        if drafts.peek().and_then(Draft::own_put).is_some_and(|time| !self.outbox.has_put(time)) {
+            let error = Error::Expired("the put that the rename follows".into());
+            return self.events.push_back(Event::Done(waiter, Err(error)));
         }
         let time = self.past.stamp(later(self.clock.0, now.saturating_sub(self.clock.1)));
         let locks = match self.locks.guarding(drafts.peek(), time) {
@@ -144,8 +153,9 @@ impl<W> Session<W> {
     pub(super) fn wake_acknowledged(&mut self, staged: &[(Seq, Piece)], vouchers: &[Voucher]) {
         let first_open = self.outbox.first().unwrap_or(Seq::MAX);
         self.leases.settle(first_open, staged);
+        self.outbox.place_puts(staged, vouchers);
         while let Some(waiting) = self.waiting.pop_front_if(|waiting| waiting.seq < first_open) {
-            let at = staged.iter().position(|(seq, _)| *seq == waiting.seq);
+            let at = staged.binary_search_by_key(&waiting.seq, |&(seq, _)| seq).ok();
             let piece = at.map(|at| (staged[at].1, vouchers.get(at).copied()));
             self.events.push_back(Event::Done(waiting.waiter, Ok(Outcome::Acknowledged(piece))));
         }

@@ -67,6 +67,12 @@ impl Oracle {
             Read::PlainLayout { .. } if let Some(relocation) = session.renaming.clone() => {
                 session.planned = Some((relocation, shown))
             }
+            Read::Stat(paths)
+                if let Some(relocation) = &session.renaming
+                    && paths.first() == Some(&relocation.from) =>
+            {
+                session.planned_for_own_put = Some((relocation.clone(), shown))
+            }
             Read::Layout(_) if let Some(relocation) = session.renaming.take_if(|it| it.to.is_none()) => {
                 session.planned = Some((relocation, shown))
             }

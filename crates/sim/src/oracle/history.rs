@@ -93,6 +93,8 @@ pub struct Op {
     /// The session's previous operation, and what it saw since.
     pub causes: Vec<OpId>,
     pub attempts: Vec<Attempt>,
+    /// For a rename that read no layout, the put that it moves.
+    pub own_put: Option<OpId>,
     /// A node refused it or one before it, so the session may have dropped it.
     pub refused: bool,
     /// Its caller was told that it changed nothing.
@@ -150,7 +152,11 @@ impl History {
             let seen = if chunk.records.is_empty() { causes_of(chunk.session) } else { Vec::new() };
             self.links.push((position, chunk.deps.clone(), seen));
             for record in &chunk.records {
-                let op = &mut self.ops[self.by_key[&OrderKey { time: record.time, session: chunk.session }]];
+                let id = self.by_key[&OrderKey { time: record.time, session: chunk.session }];
+                let put = self.ops[id].own_put.iter().flat_map(|&put| &self.ops[put].attempts);
+                let blocks: Vec<_> = put.flat_map(|it| &it.records).flat_map(Record::blocks).collect();
+                let op = &mut self.ops[id];
+                op.borrowed.iter_mut().for_each(|borrowed| borrowed.extend(&blocks));
                 assert!(!op.void, "refusal: {:?} was stored, though its caller was told otherwise", op.key);
                 if op.attempts.iter().all(|attempt| !attempt.first.same_log(&position)) {
                     let (first, last, records) = (position, position, Vec::new());

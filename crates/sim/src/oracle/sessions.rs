@@ -55,6 +55,7 @@ pub struct Session {
     /// A rename or copy that has yet to read its view, and one that has.
     pub renaming: Option<Relocation>,
     pub planned: Option<(Relocation, OpSet)>,
+    pub planned_for_own_put: Option<(Relocation, OpSet)>,
     last_time: Time,
     acknowledged: wire::Seq,
     /// Where its acknowledged chunks end. One that only names its reads has no operation.
@@ -108,6 +109,7 @@ impl Oracle {
             intents,
             renaming,
             planned,
+            planned_for_own_put: None,
             last_time: 0,
             acknowledged: 0,
             end: None,
@@ -206,7 +208,7 @@ impl Oracle {
     fn first_sent(&mut self, number: SessionNumber, op: &wire::Op) {
         let (session, id) = (&mut self.sessions[number], self.history.ops.len());
         let key = OrderKey { time: op.time, session: session.id };
-        let mut borrowed = None;
+        let (mut borrowed, mut own_put) = (None, None);
         if op.snapshot {
             self.snapshot_sent(op, id);
         } else if let [wire::Edit { path, change: Change::Dismiss(_) }] = &op.edits[..] {
@@ -214,6 +216,12 @@ impl Oracle {
         } else if let Some((path, effect, attrs)) = session.intents.remove(&op.time) {
             self.files.add(path, key, id, effect, attrs);
         } else {
+            if op.source.is_none() {
+                // It moves the session's own put, which its last answer may lack.
+                own_put = op.edits[1].change.departure().map(|it| self.history.by_key[&it.began]);
+                session.planned = session.planned_for_own_put.take();
+                session.planned.iter_mut().for_each(|(_, view)| view.extend(own_put));
+            }
             let (relocation, view) = session.planned.take().expect("a rename reads a view first");
             borrowed = Some(blocks_of(op).collect());
             let is_left = |id: OpId| {
@@ -235,7 +243,7 @@ impl Oracle {
         session.last_time = op.time;
         self.history.by_key.insert(key, id);
         let (seq, attempts, leans) =
-            (op.seq, Vec::new(), op.source.is_some() || blocks_of(op).next().is_some());
+            (op.seq, Vec::new(), op.source.is_some() || own_put.is_some() || blocks_of(op).next().is_some());
         let op = Op {
             session: number,
             key,
@@ -244,6 +252,7 @@ impl Oracle {
             attempts,
             leans,
             borrowed,
+            own_put,
             refused: false,
             void: false,
             returned: None,

@@ -215,6 +215,13 @@ impl Actor {
                 let (put, renamed) = join(queued.acknowledged(), client.rename(&from, &to)).await;
                 put.and(renamed)
             }
+            2 if let Some(file) = sim.one_in(2).then(|| self.file()) => {
+                match client.commit(&format!("{file}.tmp"), &file, stage.data(2)).await {
+                    // A session that has died may have a claim in its way.
+                    Err(Error::Unavailable(_)) => Ok(()),
+                    result => result,
+                }
+            }
             _ => client.rename(&from, &to).await,
         }
     }

@@ -2,6 +2,7 @@
 
 mod borrowing;
 mod clearings;
+mod puts;
 mod share;
 mod thrift;
 mod uploads;

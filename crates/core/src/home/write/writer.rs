@@ -10,6 +10,7 @@ use plait_model::{Deps, LogId, Position};
 use plait_protocol::wire::client::{Op, Reply, Seq};
 use plait_protocol::{Now, ms};
 
+use super::puts::Puts;
 use super::share::{Share, Usage};
 use super::thrift::Thrift;
 use crate::lane::author::Log;
@@ -34,6 +35,7 @@ pub struct Writer {
     metered: Now,
     pub usage: Usage,
     pub thrift: Thrift,
+    pub puts: Puts,
     pub appended: Seq,
     acknowledged: Option<(Seq, Position)>,
     acknowledged_at: Now,
@@ -63,6 +65,7 @@ impl Writer {
             metered: Now::ZERO,
             usage: Usage::default(),
             thrift: Thrift::default(),
+            puts: Puts::default(),
             appended: 0,
             acknowledged: None,
             acknowledged_at: Now::ZERO,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use plait_model::access::Shown;
 use plait_model::retained::Claim;
-use plait_model::{Change, Container, Cut, Deps, LaneId, NodeId, Offset, SessionId, Time};
+use plait_model::{Change, Container, Cut, Deps, LaneId, NodeId, Offset, Piece, SessionId, Time};
 use plait_protocol::wire::client::{Edit, Op, Reply};
 use plait_protocol::wire::round::Standing;
 use plait_protocol::wire::roundup::Roundup;
@@ -168,7 +168,7 @@ impl Writes {
         }
     }
 
-    pub fn write(&mut self, cx: &mut Context, conn: ConnId, op: Op) {
+    pub fn write(&mut self, cx: &mut Context, conn: ConnId, mut op: Op) {
         let (own_lanes, seq, has_waited) = (self.lanes(), op.seq, self.has_waited(cx.now()));
         let is_fresh = |claim: &Claim| self.uploads.are_fresh(claim, &own_lanes);
         let is_open = |writer: &&mut Writer| !writer.discarding && !writer.is_dismissed;
@@ -189,14 +189,17 @@ impl Writes {
             bear_witness(cx, author, &writer.log, op.time, std::mem::take(&mut writer.shown));
         }
         let cleared = clearings::truncations_in(&writer.log, &op);
+        let put_at = op.as_short_put().map(|_| op.time);
         let appended = barred
             .map_or(Ok(()), |(_, refusal)| Err(refusal))
+            .and_then(|()| writer.puts.fill(&mut op))
             .and_then(|()| check_room(cx, self.full_since, &writer.log, &op))
             .and_then(|()| writer.thrift.admit(cx, &op, writer.log.mid_change))
             .and_then(|()| append(cx, is_fresh, author, borrowers, &mut writer.log, op));
         match appended {
-            Ok(()) => {
+            Ok(block) => {
                 writer.appended = seq;
+                put_at.zip(block).into_iter().for_each(|(time, piece)| writer.puts.note(seq, time, piece));
                 cleared.into_iter().for_each(|it| self.clearings.note(author, &writer.log, it));
             }
             Err(Refusal { error, elsewhere }) => {
@@ -236,9 +239,10 @@ impl Writes {
                 }
                 !writer.is_dismissed
             });
-            for Ack { conn, seq, position, staged, .. } in acks {
+            for Ack { conn, seq, position, mut staged, .. } in acks {
                 if let Some(writer) = self.writers.get_mut(&conn).filter(|writer| !writer.is_dismissed) {
                     writer.acknowledge(cx.now(), seq, position);
+                    writer.puts.acknowledge(seq, &mut staged);
                     let vouchers = Vec::new();
                     cx.reply(conn, Reply::Acked { seq, position, staged, vouchers, clock, time, is_guess });
                     if writer.refusal.is_some() || !writer.moving.is_empty() {
@@ -324,7 +328,7 @@ fn check_room(cx: &Context, full_since: Option<Now>, log: &Log, op: &Op) -> Resu
     Ok(())
 }
 
-/// Appends `op`, unless it names something that the floor may pass.
+/// Appends `op`, unless it names something that the floor may pass. Gives the place of its payload.
 fn append(
     cx: &mut Context,
     is_fresh: impl Fn(&Claim) -> bool,
@@ -332,7 +336,7 @@ fn append(
     borrowers: &mut Borrowers,
     log: &mut Log,
     mut op: Op,
-) -> Result<(), Refusal> {
+) -> Result<Option<Piece>, Refusal> {
     if let Some(source) = &mut op.source {
         cx.floor()
             .restore(source)
@@ -345,9 +349,9 @@ fn append(
         completed.map_err(|reason| Refusal::anywhere(Error::Invalid(reason)))?;
     }
     borrowing::depend_on_bytes(&mut op, author.lane);
-    author.append(cx, log, op, &claims).map_err(Refusal::anywhere)?;
+    let block = author.append(cx, log, op, &claims).map_err(Refusal::anywhere)?;
     if !claims.exact.is_empty() {
         borrowers.note(cx, claims.exact, author.last_batch());
     }
-    Ok(())
+    Ok(block)
 }
