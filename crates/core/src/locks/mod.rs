@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use plait_model::cut::keep_highest;
 use plait_model::ids::SECOND;
-use plait_model::{Container, CutName, NodeId, SessionId, Time, path};
+use plait_model::{Container, CutName, NodeId, SessionId, Time};
 use plait_protocol::wire::client::{Basis, Response, Value};
 use plait_protocol::wire::locks::*;
 use plait_protocol::wire::round::Ticket;
@@ -78,7 +78,7 @@ pub struct Locks {
 }
 
 fn lock_of((session, container): &Holder, key: LockKey) -> (LockId, SessionId) {
-    ((key.kind, path::hash(container.as_str(), &key.path.to_le_bytes())), *session)
+    ((key.kind, within_site(container, key.path, &key.path.to_le_bytes())), *session)
 }
 
 /// The next holder's writes may have to sort after `time`, so a wild one must not count.

@@ -1,7 +1,7 @@
 //! Which nodes vote on a lock. That follows from the topology alone, so all nodes that agree on it agree on this.
 
 use plait_model::{NodeId, codec};
-use plait_protocol::wire::locks::{Former, LockId};
+use plait_protocol::wire::locks::{Former, LockId, PANEL_BIT};
 
 use crate::state::context::Context;
 
@@ -52,7 +52,7 @@ impl Panels {
     }
 
     pub fn of(&self, (_, hash): LockId) -> &[NodeId] {
-        hash.checked_rem(self.all.len() as u64).map_or(&[], |start| &self.all[start as usize])
+        (hash >> PANEL_BIT).checked_rem(self.all.len() as u64).map_or(&[], |start| &self.all[start as usize])
     }
 }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use plait_model::origin::Descent;
-use plait_model::{CutName, NodeId, Path, Position, SessionId, Time, path};
+use plait_model::{Container, CutName, NodeId, Path, Position, SessionId, Time, path};
 use serde::{Deserialize, Serialize};
 
 use super::client::Seq;
@@ -66,8 +66,24 @@ pub struct LockKey {
 
 impl LockKey {
     pub fn new(kind: LockKind, path: &Path) -> Self {
-        Self { kind, path: path::hash("", path.as_bytes()) }
+        let own = path::hash("", path.as_bytes());
+        let dir = path::ancestors(path.as_bytes()).next().filter(|_| kind == LockKind::Name);
+        Self { kind, path: dir.map_or(own, |dir| beside(path::hash("", dir), own)) }
     }
+}
+
+/// A hash's bits from this one up choose its panel. The names in a directory, its tree and its read leases have them
+/// in common, so a change there asks one panel, with one message to each node.
+pub const PANEL_BIT: u32 = 48;
+
+fn beside(neighbour: u64, hash: u64) -> u64 {
+    neighbour >> PANEL_BIT << PANEL_BIT | hash & ((1 << PANEL_BIT) - 1)
+}
+
+/// Hashes `key` with its container. All with the same panel bits in `place` get one panel.
+pub fn within_site(container: &Container, place: u64, key: &[u8]) -> u64 {
+    let hash = |bytes: &[u8]| path::hash(container.as_str(), bytes);
+    beside(hash(&(place >> PANEL_BIT).to_le_bytes()), hash(key))
 }
 
 /// The bytes from `first` to `last`, both included.

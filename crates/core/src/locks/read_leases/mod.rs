@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use plait_model::{Cut, CutName, NodeId, codec, path};
+use plait_model::{Cut, CutName, NodeId, codec};
 use plait_protocol::wire::client::Basis;
 use plait_protocol::wire::locks::{LockKind, LockMessage, Ruling};
 use plait_protocol::wire::peer::Message;
@@ -95,7 +95,10 @@ impl ReadLeases {
         basis: Basis,
         call: LeaseCall,
     ) {
-        let lease_of = |scope: Scope| path::hash(container.as_str(), &codec::encode(&scope));
+        let lease_of = |scope: Scope| {
+            let (Scope::Entries(dir) | Scope::Place(dir)) = scope;
+            plait_protocol::wire::locks::within_site(container, dir, &codec::encode(&scope))
+        };
         let (id, done) = (next_poll(cx), Ruling::Yes { enough: Vec::new() });
         cx.wake_now();
         let (scope, purpose) = match call {
