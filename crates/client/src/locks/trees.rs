@@ -38,6 +38,8 @@ struct Use {
     is_asking: bool,
     /// When the panel last granted it to them, with the cuts that have what earlier holders wrote.
     granted: Option<(Now, Vec<CutName>)>,
+    /// A sharer has left whose writes may still be on their way.
+    has_open_writes: bool,
     /// A caller has it alone, or waits to.
     is_wanted_whole: bool,
 }
@@ -101,7 +103,7 @@ impl Share {
                 self.end_question(shared);
             });
         } else {
-            drop(self.leave());
+            drop(self.leave(Notice::AfterWrites));
         }
         answer
     }
@@ -110,6 +112,9 @@ impl Share {
         let now = self.session.port().now();
         let step = match &shared.granted {
             _ if shared.is_wanted_whole => return Step::Done(None),
+            _ if let Some(enough) = self.session.port().step(|it, now| it.join_kept_share(now, self.key)) => {
+                Step::Done(Some(enough))
+            }
             Some((at, enough)) if now < *at + JOIN_FOR && self.session.check_lock(self.key).is_ok() => {
                 Step::Done(Some(enough.clone()))
             }
@@ -131,15 +136,18 @@ impl Share {
         }
     }
 
-    /// The last sharer gives the lock up.
-    fn leave(&mut self) -> Option<impl Future<Output = Result<()>> + use<>> {
+    /// The last sharer gives the lock up, unless the session keeps it.
+    fn leave(&mut self, notice: Notice) -> Option<impl Future<Output = Result<()>> + use<>> {
         self.since.take()?;
         let (session, key) = (self.session.clone(), self.key);
         session.0.trees.change(key, |shared| {
             self.end_question(shared);
             shared.sharers -= 1;
             shared.granted.take_if(|_| shared.sharers == 0);
-            (shared.sharers == 0).then(|| session.unlock(key, Vec::new()))
+            shared.has_open_writes |= notice != Notice::Now;
+            let notice = if shared.has_open_writes { Notice::AfterWrites } else { Notice::Now };
+            let is_kept = || session.port().step(|machine, now| machine.leave_kept_share(now, key));
+            (shared.sharers == 0 && !is_kept()).then(|| session.release(key, Vec::new(), notice))
         })
     }
 
@@ -149,8 +157,10 @@ impl Share {
         // Nobody can have ended a younger one.
         let young_until = since + LEASE / 10;
         if notice == Notice::Now && session.port().now() < young_until {
-            return std::future::ready(session.check_lock(key)).boxed();
-        } else if let Some(unlocking) = self.leave() {
+            let checked = session.check_lock(key);
+            drop(self.leave(notice));
+            return std::future::ready(checked).boxed();
+        } else if let Some(unlocking) = self.leave(notice) {
             return unlocking.boxed();
         }
         let confirming = async move {
@@ -164,7 +174,7 @@ impl Share {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        drop(self.leave());
+        drop(self.leave(Notice::AfterWrites));
     }
 }
 

@@ -420,7 +420,9 @@ fn finish(cx: &mut Context, voter: &mut Voter, caller: Caller, stage: &mut Stage
             };
             let response = cx.cuts().published.as_ref().filter(suits).and_then(|&(name, _)| {
                 let enough = if legacy.wrote.is_empty() { floors.clone() } else { vec![name] };
-                cx.cuts().respond(basis, Value::Lock(Ruling::Yes { enough }))
+                let ruling =
+                    if legacy.is_crowded { Ruling::Crowded { enough } } else { Ruling::Yes { enough } };
+                cx.cuts().respond(basis, Value::Lock(ruling))
             });
             match response {
                 Some(response) => {

@@ -1,5 +1,7 @@
 //! Changes of name under claims, which are ordered with renames of the directories above.
 
+mod commits;
+
 use futures::future::join;
 use plait_client::Error;
 use plait_model::{Path, SiteId};
