@@ -5,7 +5,9 @@ groups:
     rules:
       - alert: PlaitSiteNotPublishing
         # It also fires when no node reports on the site, which silences the other rules for that site.
-        expr: group by (site) (up{job=~"plait-.*"}) unless on (site) plait_site_publishing == 1
+        expr: |
+          group by (site, placement) (up{job=~"plait-.*"} or plait_quorate)
+          unless on (site, placement) plait_site_publishing == 1
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -64,8 +66,8 @@ groups:
           summary: "{{ $labels.site }} refuses writes for lack of space or quota"
       - alert: PlaitFloorStuck
         expr: |
-          max by (site) (plait_site_floor_overdue_bytes) > 0
-          unless min by (site) (plait_floor_age_seconds) < max by (site) (plait_site_retention_seconds) + 3600
+          max by (site, placement) (plait_site_floor_overdue_bytes) > 0
+          unless min by (site, placement) (plait_floor_age_seconds) < max by (site, placement) (plait_site_retention_seconds) + 3600
         for: 15m
         labels: { severity: warning }
         annotations:

@@ -47,10 +47,10 @@ pub struct LostWrites {
     next: Option<LostQuery>,
     reasons: Reasons,
     gaps: Gaps,
-    /// Then the files, if the container belongs in another zone.
-    files: Option<Listing>,
-    /// Then what the default zone has, if the container is placed.
-    misplaced: Option<Box<LostWrites>>,
+    /// Then the files that changed after that time, if the container belongs elsewhere.
+    files: Option<(Listing, Time)>,
+    /// Then those of another zone.
+    rest: Option<Box<LostWrites>>,
 }
 
 fn gaps(status: &Status) -> Gaps {
@@ -66,10 +66,17 @@ async fn ask(reader: &Reader, view: &View, query: LostQuery) -> Result<Value> {
 impl LostWrites {
     /// The next entries; none at the end.
     pub async fn next_page(&mut self) -> Result<Vec<LostWrite>> {
-        match (self.next_own_page().await?, &mut self.misplaced) {
-            (page, Some(misplaced)) if page.is_empty() => misplaced.next_own_page().await,
-            (page, _) => Ok(page),
+        let mut lost = self;
+        loop {
+            match (lost.next_own_page().await?, &mut lost.rest) {
+                (page, Some(rest)) if page.is_empty() => lost = rest,
+                (page, _) => return Ok(page),
+            }
         }
+    }
+
+    pub fn session(&self) -> &Session {
+        self.reader.session()
     }
 
     async fn next_own_page(&mut self) -> Result<Vec<LostWrite>> {
@@ -89,10 +96,10 @@ impl LostWrites {
                 return Ok(writes);
             }
         }
-        while let Some(files) = &mut self.files
+        while let Some((files, after)) = &mut self.files
             && let Some(stat) = files.next().await?
         {
-            if let Some(write) = misplaced::describe(&self.reader, stat).await? {
+            if let Some(write) = misplaced::describe(&self.reader, stat, *after).await? {
                 return Ok(vec![write]);
             }
         }
@@ -161,7 +168,9 @@ impl LostWrites {
 
     /// Streams the copy of one of these. It has the mode of a late file, since the original may have been private.
     pub async fn download(&self, write: &LostWrite) -> Result<Download> {
-        let lost = self.misplaced.as_deref().filter(|_| write.zone == ZoneId::DEFAULT).unwrap_or(self);
+        let lost = std::iter::successors(Some(self), |it| it.rest.as_deref())
+            .find(|it| it.session().zone() == write.zone)
+            .unwrap_or(self);
         if write.is_misplaced_file {
             let mut file = lost.reader.download(&write.path, 0, None).await?;
             (file.stat.kind, file.stat.mode) = (plait_model::Kind::File, plait_model::late::MODE);
@@ -205,10 +214,9 @@ impl Session {
     /// container.
     pub async fn lost(&self) -> Result<LostWrites> {
         let mut lost = self.lost_in_its_zone().await?;
-        if let Some(session) = self.in_default_zone().await?
-            && !session.site_is_waiting().await?
-        {
-            lost.misplaced = Some(session.lost_by_placement().await?.into());
+        if let Some(config) = self.0.config.get().filter(|_| self.zone().is_placed()) {
+            lost.rest =
+                LostWrites::misplaced(config, self.container().as_str(), self.0.timeout).await?.map(Box::new);
         }
         Ok(lost)
     }
@@ -232,24 +240,24 @@ impl Session {
             gaps: gaps(&status),
             reasons: status.into(),
             files: None,
-            misplaced: None,
+            rest: None,
         })
     }
 
     /// Takes them off the list at every site, but for writes that are later than their ids. The bytes of unsaved files and
     /// void writes are then freed.
     pub async fn dismiss(&self, writes: &[LostWrite]) -> Result<()> {
-        let (own, misplaced): (Vec<_>, Vec<_>) = writes.iter().partition(|it| it.zone == self.zone());
-        if !misplaced.is_empty()
-            && let Some(session) = self.in_default_zone().await?
-        {
-            session.dismiss_in_its_zone(misplaced).await?;
-            session.close().await?;
+        if let Some(config) = self.0.config.get().filter(|_| writes.iter().any(|it| it.zone != self.zone())) {
+            for session in misplaced::sessions(config, self.container().as_str(), self.0.timeout).await? {
+                session.dismiss_in_its_zone(writes).await?;
+                session.close().await?;
+            }
         }
-        self.dismiss_in_its_zone(own).await
+        self.dismiss_in_its_zone(writes).await
     }
 
-    async fn dismiss_in_its_zone(&self, writes: Vec<&LostWrite>) -> Result<()> {
+    async fn dismiss_in_its_zone(&self, writes: &[LostWrite]) -> Result<()> {
+        let writes = Vec::from_iter(writes.iter().filter(|it| it.zone == self.zone()));
         const IN_FLIGHT: usize = 1024;
         let mut queued = VecDeque::<Pending>::new();
         for &LostWrite { ref record, group, time, id, is_misplaced_file, .. } in writes {

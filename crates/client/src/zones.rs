@@ -8,6 +8,7 @@ use plait_model::access::ANY_CONTAINER;
 use plait_model::text::Views;
 use plait_model::topology::ZoneId;
 use plait_model::{Position, View};
+use plait_protocol::wire::client::ZoneChoice;
 
 use crate::port::Machine;
 use crate::{ClientConfig, Error, Options, Past, Reader, Result, Session, Token};
@@ -46,7 +47,17 @@ impl Session {
         timeout: Duration,
     ) -> Result<Option<Self>> {
         let Some(config) = self.0.config.get() else { return Ok(None) };
-        match Self::connect_in(config, zone, container, timeout).await {
+        Self::open_if_here(config, ZoneChoice::Named(zone), container, timeout).await
+    }
+
+    pub(crate) async fn open_if_here(
+        config: &ClientConfig,
+        choice: ZoneChoice,
+        container: &str,
+        timeout: Duration,
+    ) -> Result<Option<Self>> {
+        let options = Options { timeout, past: Past::with_choice(choice), ..Options::default() };
+        match Self::open(config, container, options).await {
             Err(Error::Elsewhere(_)) => Ok(None),
             session => session.map(Some),
         }

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use plait_client::Session;
+use plait_client::{Error, Session};
 use plait_model::access::ANY_CONTAINER;
 use plait_model::{NodeId, Topology};
 use plait_net::config::ClientConfig;
@@ -19,6 +19,8 @@ const ATTEMPT: Duration = Duration::from_secs(10);
 const STARTING: Duration = Duration::from_secs(120);
 /// How long nodes that have just started get to become witnesses.
 const WITNESSING: Duration = Duration::from_secs(5);
+/// Only ever read, so it never comes to exist.
+const CONTAINER: &str = "plait-dev";
 
 /// Runs `work` on a thread of its own, so that the caller may be inside a runtime or not.
 fn ask<T: Send>(work: impl Future<Output = Result<T>> + Send) -> Result<T> {
@@ -36,7 +38,11 @@ pub fn greet(client: &ClientConfig, node: NodeId, address: &str) -> Result<()> {
 /// Succeeds if the site answers a read and hears every other site. Unless `linked`, it may wait for them instead.
 pub fn serves(client: &ClientConfig, linked: bool) -> Result<()> {
     ask(async {
-        let session = Session::connect(client, ANY_CONTAINER).await?;
+        let session = match Session::connect(client, CONTAINER).await {
+            // The site keeps only placed containers.
+            Err(Error::Denied(_)) => Session::connect(client, ANY_CONTAINER).await?,
+            session => session?,
+        };
         serves_in(&session, linked).await?;
         for zone in session.placed_zones().await? {
             serves_in(&zone, linked).await?;

@@ -5,23 +5,26 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use plait_core::Input;
-use plait_model::topology::{MembershipState, ZoneId};
+use plait_model::topology::MembershipState::{self, Closed, Left, Wiped};
+use plait_model::topology::ZoneId;
 use plait_model::{NodeId, SiteId, Topology};
 use plait_protocol::wire::ZoneRoute;
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::client::{Hello, ZoneChoice};
 use plait_protocol::wire::peer::{Message, Tidings};
+use plait_store::Store;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::process::Process;
 use crate::shared::Shared;
+use crate::upgrade;
 
 /// How long a connection waits for a node that is starting.
 const STARTING: Duration = Duration::from_secs(3);
@@ -29,28 +32,48 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// How long after a start the main node has to fetch the revocations, for a zone that has no other site to ask.
 const REVOCATIONS_COME_IN: Duration = Duration::from_secs(3);
 
+/// By their zones and the site's ids there, each with whether the site had left the zone when it started.
+type Running = BTreeMap<(ZoneId, SiteId), (Arc<Shared>, bool)>;
+
 /// Only the main node's has any.
 #[derive(Default)]
 pub struct Zones {
-    running: watch::Sender<BTreeMap<ZoneId, Arc<Shared>>>,
+    running: watch::Sender<Running>,
     /// Wakes the thread that starts and stops them.
     changes: Mutex<Option<mpsc::SyncSender<()>>>,
 }
 
-fn takes_part(topology: &Topology, node: &Shared) -> bool {
+fn state(topology: &Topology, node: &Shared) -> MembershipState {
     let me = node.router.me;
-    topology.member(me).is_some() && topology.id_in(node.zone, me.site) == Some(node.me.site)
+    let entry = topology.member(me).and(topology.membership(node.zone, node.me.site, me.site));
+    entry.map_or(Wiped, |it| it.state)
+}
+
+/// A node does not outlast its site's leaving, so the topology on its disk tells whether it was closed by then.
+fn goes_on(topology: &Topology, (node, had_left): &(Arc<Shared>, bool)) -> bool {
+    state(topology, node) < if *had_left { Wiped } else { Left }
 }
 
 impl Zones {
     pub fn all(&self) -> Vec<Arc<Shared>> {
-        self.running.borrow().values().cloned().collect()
+        self.running.borrow().values().map(|(node, _)| node.clone()).collect()
+    }
+
+    /// Those of the zones that the site has not left.
+    pub fn serving(&self) -> Vec<Arc<Shared>> {
+        self.running
+            .borrow()
+            .values()
+            .filter(|(_, had_left)| !had_left)
+            .map(|(node, _)| node.clone())
+            .collect()
     }
 
     /// Gives each the main node's present topology and policy.
     pub fn inform(&self, main: &Shared) {
         let (topology, policy) = (main.router.topology.borrow().clone(), main.policy());
-        for node in self.all().into_iter().filter(|node| takes_part(&topology, node)) {
+        let running = self.running.borrow().clone();
+        for (node, _) in running.values().filter(|it| goes_on(&topology, it)) {
             let tidings = Tidings { topology: topology.clone(), ..Tidings::default() };
             let news =
                 [Message::Topology(tidings.into()), Message::Access(Notice::Policy(policy.clone()).into())];
@@ -66,7 +89,10 @@ impl Zones {
             ZoneChoice::Named(zone) => zone,
             _ => topology.zone_of(hello.container.as_str()),
         };
-        let node = self.running.borrow().get(&zone).cloned()?;
+        let is_meant = |it: &Arc<Shared>| {
+            it.zone == zone && (state(&topology, it) >= Left) == (hello.zone == ZoneChoice::Left)
+        };
+        let node = self.all().into_iter().find(is_meant)?;
         let is_early = main.epoch.elapsed() < REVOCATIONS_COME_IN && !main.is_caught_up();
         (!is_early || topology.sites_of(zone).count() > 1).then_some(node)
     }
@@ -74,13 +100,12 @@ impl Zones {
     /// The node for a connection that `from` has opened, if both are who the route says.
     pub async fn for_peer(&self, main: &Shared, from: NodeId, route: ZoneRoute) -> Option<Arc<Shared>> {
         let topology = main.router.topology.borrow().clone();
-        let ids = [from.site, main.me.site].map(|site| topology.id_in(route.zone, site));
-        if ids != [Some(route.from), Some(route.to)] {
+        let ends = [(route.from, from.site), (route.to, main.me.site)];
+        let [sender, own] = ends.map(|(id, site)| topology.membership(route.zone, id, site));
+        if (sender?.has_left() || own?.has_left()) && route.from != route.to {
             return None;
         }
-        let find = |all: &BTreeMap<_, Arc<Shared>>| {
-            all.get(&route.zone).filter(|it| it.me.site == route.to).cloned()
-        };
+        let find = |all: &Running| all.get(&(route.zone, route.to)).map(|(node, _)| node.clone());
         let mut running = self.running.subscribe();
         find(&*timeout(STARTING, running.wait_for(|all| find(all).is_some())).await.ok()?.ok()?)
     }
@@ -122,30 +147,57 @@ fn adjust(process: &Process, main: &Arc<Shared>) -> Result<(), plait_store::Erro
     if main.has_stopped() {
         return Ok(());
     }
-    for node in zones.all().into_iter().filter(|node| !takes_part(&topology, node)) {
-        zones.running.send_modify(|all| drop(all.remove(&node.zone)));
+    let running = zones.running.borrow().clone();
+    for (key, (node, _)) in running.into_iter().filter(|(_, it)| !goes_on(&topology, it)) {
+        zones.running.send_modify(|all| drop(all.remove(&key)));
         node.close();
     }
     for (zone, placed) in topology.zones() {
-        let left =
-            placed.memberships().filter(|(_, it)| it.site == here && it.state == MembershipState::Left);
-        for dir in left.map(|(id, _)| directory(process, zone, id)) {
-            match std::fs::remove_dir_all(&dir) {
-                Ok(()) => tracing::info!(?dir, "deleted the containers that are no longer placed here"),
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                Err(error) => tracing::warn!(?dir, %error, "cannot delete what is no longer placed here"),
+        for (id, entry) in placed.memberships().filter(|(_, it)| it.site == here) {
+            let dir = directory(process, zone, id);
+            let started = match entry.state {
+                _ if zones.running.borrow().contains_key(&(zone, id)) => continue,
+                Wiped => Ok(None),
+                Left if !dir.exists() || was_closed(process, &dir, (zone, id)) => Ok(None),
+                _ => process.start_placed(main, (zone, id), &dir, &topology).map(Some),
+            };
+            match started {
+                Ok(Some(node)) => {
+                    if entry.has_left() {
+                        tracing::warn!(
+                            ?dir,
+                            "keeping old copies of {} until `plait admin place --force`",
+                            placed.names()
+                        );
+                    }
+                    zones.running.send_modify(|all| drop(all.insert((zone, id), (node, entry.has_left()))));
+                    zones.inform(main);
+                }
+                Ok(None) => delete(&dir),
+                Err(error @ plait_store::Error::Broken { .. }) => return Err(error),
+                Err(error) => tracing::warn!(%error, "cannot serve {}", placed.names()),
             }
-        }
-        let is_running = zones.running.borrow().contains_key(&zone);
-        let Some(id) = topology.id_in(zone, here).filter(|_| !is_running) else { continue };
-        match process.start_placed(main, (zone, id), &directory(process, zone, id), &topology) {
-            Ok(node) => {
-                zones.running.send_modify(|all| drop(all.insert(zone, node)));
-                zones.inform(main);
-            }
-            Err(error @ plait_store::Error::Broken { .. }) => return Err(error),
-            Err(error) => tracing::warn!(%error, "cannot serve {}", placed.names()),
         }
     }
     Ok(())
+}
+
+/// Whether the topology on that disk has closed the site. The other sites then have all that it took.
+fn was_closed(process: &Process, dir: &Path, (zone, id): (ZoneId, SiteId)) -> bool {
+    let opened = Store::open(dir, &upgrade::owner(&process.config), process.store.clone(), drop);
+    let entry = opened.ok().and_then(|(_, disk)| disk.topology?.membership(zone, id, process.config.id.site));
+    entry.is_some_and(|it| it.state == Closed)
+}
+
+/// A crash leaves no part of it under its name.
+fn delete(dir: &Path) {
+    let doomed = dir.with_extension("deleted");
+    let outcomes = [std::fs::rename(dir, &doomed), std::fs::remove_dir_all(&doomed)];
+    match outcomes {
+        [_, Ok(())] => tracing::info!(?dir, "deleted the containers that are no longer placed here"),
+        [Err(error), _] | [_, Err(error)] if error.kind() != ErrorKind::NotFound => {
+            tracing::warn!(?dir, %error, "cannot delete what is no longer placed here")
+        }
+        _ => {}
+    }
 }

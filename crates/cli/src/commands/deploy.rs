@@ -1,5 +1,6 @@
 //! `plait init`, `grow`, `credential` and `prometheus`: the deployment directory.
 
+use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use plait_model::NodeId;
 use plait_net::config::{ClientConfig, NodeFile, check_folder, parse_retention, parse_size, parse_wait};
 use plait_net::deploy::{self, Deployment, Host, Settings};
 
+use super::admin::room;
 use super::credential::Credential;
 use crate::remote::{ANY_CONTAINER, block_on};
 
@@ -74,6 +76,9 @@ pub struct Tuning {
     /// Make the first N nodes of each new site its gateways, which carry all its traffic with other sites
     #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
     gateways: u16,
+    /// Let each new site keep only the containers that `plait admin place` gives it
+    #[arg(long)]
+    placed_only: bool,
     /// The most that each node stores, such as 2GiB
     #[arg(long, value_name = "SIZE", value_parser = parse_space_limit)]
     space_limit: Option<u64>,
@@ -98,12 +103,21 @@ fn parse_space_limit(text: &str) -> Result<u64, String> {
 
 impl From<Tuning> for Settings {
     fn from(tuning: Tuning) -> Self {
-        let Tuning { shards, remote_copies, gateways, space_limit, repair_after, retention, threads } =
-            tuning;
+        let Tuning {
+            shards,
+            remote_copies,
+            gateways,
+            placed_only,
+            space_limit,
+            repair_after,
+            retention,
+            threads,
+        } = tuning;
         Self {
             shards,
             remote_copies,
             gateways,
+            placed_only,
             space_limit,
             repair_after,
             retention,
@@ -130,6 +144,14 @@ impl Command {
                     let fetch =
                         async { Ok(Session::connect(&client, ANY_CONTAINER).await?.topology().await?) };
                     deployment.adopt(block_on(fetch)?)?;
+                }
+                for site in BTreeSet::from_iter(hosts.iter().map(|host| &host.site)) {
+                    room::check_planned(
+                        &dir,
+                        site,
+                        hosts.iter().filter(|it| it.site == *site).count(),
+                        &settings,
+                    )?;
                 }
                 let added = deployment.add(&hosts, &settings)?;
                 if settings.data.is_none()

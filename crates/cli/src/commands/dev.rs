@@ -9,6 +9,7 @@ use plait_dev::{Cluster, Options, wan};
 use plait_net::config::parse_history;
 use plait_net::deploy::Settings;
 
+use super::admin::room;
 use super::deploy::Tuning;
 use crate::Context;
 
@@ -97,7 +98,9 @@ impl Command {
             Self::Add { dir, site, nodes, tuning } => {
                 let cluster = open(&dir)?;
                 let usual = if cluster.sites()?.contains(&site) { 1 } else { Options::default().nodes };
-                let added = cluster.add_nodes(&site, nodes.unwrap_or(usual), &tuning.into())?;
+                let (nodes, settings) = (nodes.unwrap_or(usual), tuning.into());
+                room::check_planned(&dir, &site, nodes.into(), &settings)?;
+                let added = cluster.add_nodes(&site, nodes, &settings)?;
                 cluster.start_all(&added)?;
                 Ok(writeln!(stdout(), "{}", added.join("\n"))?)
             }

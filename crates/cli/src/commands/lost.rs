@@ -7,7 +7,6 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use plait_client::{Error, LostWrite, LostWrites, Session};
 use plait_model::Container;
-use plait_model::topology::ZoneId;
 use plait_net::config::ClientConfig;
 
 use super::read::print;
@@ -44,19 +43,16 @@ struct Action {
 }
 
 impl Command {
-    /// A site that does not keep the container may have taken writes to it by mistake. `None` if it has not.
-    async fn open_outside(&self, config: &ClientConfig) -> Option<(LostWrites, Session)> {
-        let session =
-            Session::connect_in(config, ZoneId::DEFAULT, self.container.as_str(), self.timeout).await.ok()?;
-        session.was_written().await.ok().filter(|&it| it)?;
-        Some((session.lost_by_placement().await.ok()?, session))
-    }
-
     pub async fn run(self, config: &ClientConfig) -> Result<()> {
         let (mut lost, session) = match connect(config, self.container.as_str(), self.timeout).await {
             Ok(session) => (session.lost().await?, session),
             Err(error) if matches!(error.downcast_ref(), Some(Error::Denied(_))) => {
-                self.open_outside(config).await.ok_or(error)?
+                // A site that does not keep the container may have taken writes to it by mistake.
+                let lost = LostWrites::misplaced(config, self.container.as_str(), self.timeout)
+                    .await?
+                    .ok_or(error)?;
+                let session = lost.session().clone();
+                (lost, session)
             }
             Err(error) => return Err(error),
         };

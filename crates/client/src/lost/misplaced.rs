@@ -1,21 +1,26 @@
 //! The files of a placed container that a node took while it did not know of the placement.
 //!
-//! They are ordinary files of the default zone, where no session on that container looks, and only at the node's site.
+//! They are ordinary files of the default zone, or of one that the site has left. No other session on the container looks there,
+//! and no other site has them.
 
+use std::time::Duration;
+
+use plait_model::access::ANY_CONTAINER;
 use plait_model::lost::{Form, Group, Id};
 use plait_model::status::Placed;
-use plait_model::topology::ZoneId;
-use plait_model::{Kind, LaneId};
+use plait_model::topology::{MembershipState, ZoneId};
+use plait_model::{Kind, LaneId, Time};
+use plait_protocol::wire::client::ZoneChoice;
 
 use super::{LostWrite, LostWrites};
-use crate::{Reader, Result, Session, Stat};
+use crate::{ClientConfig, Options, Reader, Result, Session, Stat};
 
 const WHY: &str =
     "a node with an old disk took it before it knew of the container's placement; only this site has it";
 
 /// A directory that exists only through its children is no write.
-pub async fn describe(reader: &Reader, stat: Stat) -> Result<Option<LostWrite>> {
-    let Some(last) = stat.last else { return Ok(None) };
+pub async fn describe(reader: &Reader, stat: Stat, after: Time) -> Result<Option<LostWrite>> {
+    let Some(last) = stat.last.filter(|it| it.time > after) else { return Ok(None) };
     let (user, group) = (reader.last_change(&stat).await?.and_then(|it| it.user), Group::Displaced(last));
     let form = match stat.kind {
         Kind::Directory => Form::Directory,
@@ -33,24 +38,63 @@ pub async fn describe(reader: &Reader, stat: Stat) -> Result<Option<LostWrite>> 
         log: (LaneId(0), 0),
         record: stat.path,
         group,
-        zone: ZoneId::DEFAULT,
+        zone: reader.session().zone(),
         is_misplaced_file: true,
     }))
 }
 
-impl Session {
-    /// For a session on a placed container that was [opened in](Self::connect_in) the default zone: all that is there.
-    pub async fn lost_by_placement(&self) -> Result<LostWrites> {
-        let lost = self.lost_in_its_zone().await?;
-        Ok(LostWrites { files: Some(lost.reader.list("", true)?), ..lost })
+/// A session on the container in each place where the site may have such files.
+pub async fn sessions(config: &ClientConfig, container: &str, timeout: Duration) -> Result<Vec<Session>> {
+    let mut sessions = Vec::new();
+    for choice in [ZoneChoice::Named(ZoneId::DEFAULT), ZoneChoice::Left] {
+        sessions.extend(Session::open_if_here(config, choice, container, timeout).await?);
     }
+    Ok(sessions)
+}
 
-    /// A session on its container in the default zone, if it is placed and the site has that zone.
-    pub(super) async fn in_default_zone(&self) -> Result<Option<Session>> {
-        match self.zone().is_placed() {
-            true => self.visit(ZoneId::DEFAULT, self.container().as_str(), self.0.timeout).await,
-            false => Ok(None),
+impl LostWrites {
+    /// Only what the site has taken of a placed container by mistake, which it need not keep. `None` if that is nothing.
+    pub async fn misplaced(
+        config: &ClientConfig,
+        container: &str,
+        timeout: Duration,
+    ) -> Result<Option<Self>> {
+        let mut all = None;
+        for session in sessions(config, container, timeout).await? {
+            // A placed container waits for no other site, as the default zone may.
+            let is_waiting = session.zone() == ZoneId::DEFAULT && session.site_is_waiting().await?;
+            if !is_waiting && session.was_written().await? {
+                let lost = session.lost_in_its_zone().await?;
+                let after =
+                    if session.zone() == ZoneId::DEFAULT { 0 } else { left_at(config, container).await? };
+                all = Some(Self {
+                    files: Some((lost.reader.list("", true)?, after)),
+                    rest: all.map(Box::new),
+                    ..lost
+                });
+            }
         }
+        Ok(all)
+    }
+}
+
+async fn left_at(config: &ClientConfig, container: &str) -> Result<Time> {
+    let topology = Session::open(config, ANY_CONTAINER, Options::default()).await?.topology().await?;
+    let (zone, here) =
+        (topology.zone(topology.zone_of(container)), topology.site_named(&config.site).map(|it| it.id));
+    let left = zone
+        .into_iter()
+        .flat_map(|it| &it.sites)
+        .find(|it| Some(it.site) == here && it.state == MembershipState::Left);
+    Ok(left.map_or(0, |it| it.left_at))
+}
+
+impl Session {
+    pub(crate) async fn has_old_copies(&self, placed: &Placed) -> bool {
+        let Some((config, container)) = self.0.config.get().zip(placed.containers.first()) else {
+            return false;
+        };
+        !matches!(Self::open_if_here(config, ZoneChoice::Left, container, self.0.timeout).await, Ok(None))
     }
 
     /// Those of the placed containers that have such files.

@@ -23,11 +23,18 @@ pub fn elsewhere(cx: &Context, container: &Container) -> String {
     }
 }
 
+fn has_left(cx: &Context) -> bool {
+    cx.cluster_topology().id_in(cx.zone(), cx.cluster_site()) != Some(cx.me().site)
+}
+
 /// What to tell a session that this node must not serve.
 pub fn dismissal(cx: &Context, container: &Container, choice: ZoneChoice) -> Option<Reply> {
     let (topology, here) = (cx.cluster_topology(), cx.cluster_site());
     let home = topology.zone_of(container.as_str());
     let wanted = match choice {
+        ZoneChoice::Left if has_left(cx) && home == cx.zone() => return None,
+        ZoneChoice::Left => return Some(Reply::Rejected(Error::Elsewhere(topology.site_names(home)))),
+        _ if has_left(cx) => return Some(Reply::Leave),
         ZoneChoice::Named(zone) => zone,
         ZoneChoice::Since(ZoneId::DEFAULT) if home.is_placed() => {
             return Some(Reply::Rejected(Error::Ended(format!(
@@ -58,7 +65,7 @@ pub fn dismissal(cx: &Context, container: &Container, choice: ZoneChoice) -> Opt
 /// Outside its container's zone, a session can only delete what was taken there by mistake.
 pub fn check_write(cx: &Context, container: &Container, op: &Op) -> Result<(), Refusal> {
     let topology = cx.cluster_topology();
-    if topology.zone_of(container.as_str()) != cx.zone() {
+    if topology.zone_of(container.as_str()) != cx.zone() || (cx.zone().is_placed() && has_left(cx)) {
         let only_deletes = op.edits.iter().all(|it| matches!(it.change, Change::Delete | Change::Dismiss(_)));
         if op.payload.is_some() || op.snapshot || !only_deletes {
             return Err(Refusal::anywhere(Error::Denied(elsewhere(cx, container))));

@@ -60,9 +60,9 @@ fn check(cx: &Context, from: NodeId, tidings: &Tidings, is_introduction: bool) -
 
 /// It takes each site's disks to be like the one that it knows.
 fn is_too_small(cx: &Context, from: NodeId, Tidings { topology, disk_bytes, .. }: &Tidings) -> bool {
-    let space = cx.disk().space();
-    let held = cx.disk().held.values().map(|it| it.bytes()).sum::<u64>().saturating_sub(space.freed);
-    let held = held.min(space.total.saturating_sub(space.free)).saturating_mul(cx.members().count() as u64);
+    let written: u64 = cx.cuts().known.lanes.iter().map(|(_, it)| it.upto).sum();
+    let own: u64 = cx.disk().held.values().map(|it| it.bytes()).sum();
+    let held = (2.0 * written as f64 * (1.0 - cx.disk().space().freed as f64 / own.max(1) as f64)) as u64;
     let site = topology.sites_of(ZoneId::DEFAULT).find(|site| site.id == from.site);
     let room = usable_room(*disk_bytes, *disk_bytes);
     site.is_some_and(|site| {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Status;
-use crate::topology::ZoneId;
+use crate::topology::{MembershipState, ZoneId};
 use crate::{SiteId, Topology};
 
 /// Containers that share their sites.
@@ -15,6 +15,8 @@ pub struct Placed {
     pub containers: Vec<String>,
     pub sites: Vec<String>,
     pub is_here: bool,
+    /// The site was once taken away. A client clears this, unless nodes with older disks have kept their copies.
+    pub has_old_copies: bool,
     /// Of those containers alone. A client adds it, if their nodes answer.
     pub status: Option<Status>,
 }
@@ -26,6 +28,7 @@ impl Placed {
             containers: zone.containers.iter().map(ToString::to_string).collect(),
             sites: topology.sites_of(id).map(|site| site.name.clone()).collect(),
             is_here: topology.id_in(id, here).is_some(),
+            has_old_copies: zone.sites.iter().any(|it| it.site == here && it.state == MembershipState::Left),
             status: None,
         });
         placed.collect()

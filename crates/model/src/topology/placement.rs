@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Lost, Site};
 use crate::access::ANY_CONTAINER;
 use crate::wan::Wan;
-use crate::{Container, LaneId, NodeId, SiteId, Topology};
+use crate::{Container, LaneId, NodeId, SiteId, Time, Topology};
 
 /// Each costs every node of the site memory, threads and some processor time, even while it is idle.
 pub const MOST_ZONES_AT_A_SITE: usize = 8;
@@ -65,22 +65,33 @@ pub struct Zone {
 pub struct Membership {
     pub site: SiteId,
     pub state: MembershipState,
+    /// Once it has left, the time of its cut before that. The other sites have all that it wrote until then.
+    pub left_at: Time,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum MembershipState {
     #[default]
     Active,
     /// See [`Topology::closed`].
     Closed,
-    /// The site is retired from the zone, and deletes its copies.
+    /// The site is retired from the zone. A node that was closed before deletes its copies. Any other may be on an old disk, and
+    /// have taken writes since, so it goes on [cut off](Topology::of_zone) for those to be copied out.
     Left,
+    /// Likewise, but every node deletes its copies.
+    Wiped,
+}
+
+impl Membership {
+    pub fn has_left(&self) -> bool {
+        self.state >= MembershipState::Left
+    }
 }
 
 impl From<SiteId> for Membership {
     fn from(site: SiteId) -> Self {
-        Self { site, state: MembershipState::Active }
+        Self { site, state: MembershipState::Active, left_at: 0 }
     }
 }
 
@@ -108,7 +119,7 @@ impl Zone {
 
     fn is_kept_by(&self, new: &Zone) -> bool {
         let is_kept = |(was, now): (&Membership, &Membership)| {
-            was.site == now.site && (was.state != MembershipState::Left || was == now)
+            was.site == now.site && (!was.has_left() || was.state <= now.state)
         };
         self.since == new.since
             && self.containers.is_subset(&new.containers)
@@ -152,7 +163,7 @@ impl Topology {
         } else if zone == self.main_zone(site) {
             return Some(site);
         }
-        let is_it = |(_, it): &(_, Membership)| it.site == site && it.state != MembershipState::Left;
+        let is_it = |(_, it): &(_, Membership)| it.site == site && !it.has_left();
         self.zone(zone)?.memberships().find(is_it).map(|(id, _)| id)
     }
 
@@ -172,15 +183,12 @@ impl Topology {
         names.reduce(|all, name| all + ", " + &name).unwrap_or("sites that are retired".into())
     }
 
-    /// The cluster as the zone's nodes at `here` see it. Its first version is 1.
-    pub fn of_zone(&self, id: ZoneId, here: SiteId) -> Topology {
+    /// The cluster as a zone with containers sees it. Its first version is 1.
+    pub fn zone_topology(&self, id: ZoneId) -> Topology {
         let Some(zone) = self.zone(id) else {
-            let is_in =
-                |&site: &SiteId| self.main_zone(site) == id && (id == ZoneId::DEFAULT || site == here);
-            let sites = self.sites.iter().map(|site| site.id).filter(is_in);
+            let sites = self.sites.iter().map(|site| site.id).filter(|&site| self.main_zone(site) == id);
             let topology = self.with_only(sites.map(|site| (site, site.into())).collect());
-            let (lost, ended) = (self.lost.clone(), self.ended.clone());
-            return if id == ZoneId::DEFAULT { Topology { lost, ended, ..topology } } else { topology };
+            return Topology { lost: self.lost.clone(), ended: self.ended.clone(), ..topology };
         };
         Topology {
             version: self.version.saturating_sub(zone.since) + 1,
@@ -190,13 +198,39 @@ impl Topology {
         }
     }
 
+    /// The same for its nodes at `here`. Those of a site that has left take the others to be retired.
+    pub fn of_zone(&self, id: ZoneId, here: SiteId) -> Topology {
+        if id == ZoneId::EMPTY {
+            return self.with_only(vec![(here, here.into())]);
+        }
+        let mut topology = self.zone_topology(id);
+        if self
+            .zone(id)
+            .and_then(|zone| zone.sites.get(usize::from(here.0)))
+            .is_some_and(Membership::has_left)
+        {
+            topology.sites.iter_mut().for_each(|site| site.retired = site.id != here);
+            topology.ended.retain(|lane| lane.author().site != here);
+        }
+        topology
+    }
+
+    /// The entry with that id within the zone, if it is of `site`.
+    pub fn membership(&self, zone: ZoneId, id: SiteId, site: SiteId) -> Option<Membership> {
+        self.zone(zone)?
+            .sites
+            .get(usize::from(id.0))
+            .copied()
+            .filter(|it| it.site == site && !self.is_retired(site))
+    }
+
     /// With only these sites, under these ids.
     fn with_only(&self, entries: Vec<(SiteId, Membership)>) -> Topology {
         let id_of = |site| entries.iter().rfind(|(_, it)| it.site == site).map(|&(id, _)| id);
-        let site = |&(id, Membership { site, state }): &(SiteId, Membership)| {
+        let site = |&(id, entry @ Membership { site, .. }): &(SiteId, Membership)| {
             let whole = self.site(site)?;
             let prefix = if id_of(site) == Some(id) { "" } else { "former-" };
-            let retired = whole.retired || state == MembershipState::Left;
+            let retired = whole.retired || entry.has_left();
             Some(Site { id, name: format!("{prefix}{}", whole.name), retired, ..whole.clone() })
         };
         let is_closed = |(_, it): &&(SiteId, Membership)| match it.state {
@@ -241,7 +275,7 @@ impl Topology {
         let mut placed = BTreeSet::from([ANY_CONTAINER]);
         for (id, zone) in self.zones() {
             let mut present = BTreeSet::new();
-            let mut staying = zone.sites.iter().filter(|it| it.state != MembershipState::Left);
+            let mut staying = zone.sites.iter().filter(|it| !it.has_left());
             let flaw = if !zone.containers.iter().all(|it| !it.is_reserved() && placed.insert(it.as_str())) {
                 "a container has one placement, and the name \"cluster\" has none"
             } else if !(1..=self.version).contains(&zone.since) {
@@ -254,7 +288,7 @@ impl Topology {
                 "it needs a site, and has each once"
             } else if zone.lost.iter().any(|lost| lost.range.is_empty()) {
                 "a range that was declared lost is not empty"
-            } else if zone.ended.iter().any(|it| !self.of_zone(id, SiteId(0)).is_retired(it.author().site)) {
+            } else if zone.ended.iter().any(|it| !self.zone_topology(id).is_retired(it.author().site)) {
                 "only a lane of a site that has left can end"
             } else {
                 continue;
@@ -310,7 +344,10 @@ mod tests {
         topology.placement.zones.push(Zone {
             since: 6,
             containers: ["genomes".try_into().unwrap()].into(),
-            sites: entries.iter().map(|&(site, state)| Membership { site: SiteId(site), state }).collect(),
+            sites: entries
+                .iter()
+                .map(|&(site, state)| Membership { site: SiteId(site), state, left_at: 0 })
+                .collect(),
             ..Zone::default()
         });
         topology

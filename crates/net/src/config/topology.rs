@@ -50,6 +50,8 @@ struct MembershipEntry {
     name: Spanned<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     state: MembershipState,
+    #[serde(default, skip_serializing_if = "is_default")]
+    left_at: Time,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,7 +118,11 @@ pub fn load_topology(path: &Path) -> Result<Topology, ConfigError> {
         lane(&entry.lane).map(|lane| Lost { lane, range: entry.start..entry.end, time: entry.time })
     };
     let membership = |entry: &MembershipEntry| {
-        Ok(Membership { site: file.site_id(&source, &entry.name)?, state: entry.state })
+        Ok(Membership {
+            site: file.site_id(&source, &entry.name)?,
+            state: entry.state,
+            left_at: entry.left_at,
+        })
     };
     let zone = |entry: &ZoneEntry| {
         Ok(Zone {
@@ -166,7 +172,9 @@ pub fn save_topology(path: &Path, topology: &Topology) -> Result<(), ConfigError
     };
     let lanes = |lanes: &BTreeSet<LaneId>| lanes.iter().map(|lane| unplaced(lane.to_string())).collect();
     let name = |site| Some(unplaced(topology.site(site)?.name.clone()));
-    let membership = |it: &Membership| Some(MembershipEntry { name: name(it.site)?, state: it.state });
+    let membership = |it: &Membership| {
+        Some(MembershipEntry { name: name(it.site)?, state: it.state, left_at: it.left_at })
+    };
     let zone = |zone: &Zone| ZoneEntry {
         containers: zone.containers.clone(),
         since: zone.since,

@@ -45,6 +45,8 @@ pub struct Settings {
     pub remote_copies: Option<u8>,
     /// How many of each new site's first nodes are its gateways.
     pub gateways: u16,
+    /// Each new site keeps only the containers that are placed there.
+    pub placed_only: bool,
     /// Each node keeps its data in a folder of its name in here, rather than beside its file.
     pub data: Option<PathBuf>,
     pub threads: Option<std::num::NonZeroU16>,
@@ -293,6 +295,12 @@ fn grown(old: &Topology, hosts: &[Host], settings: &Settings) -> Result<(Topolog
         let site = &mut sites[at];
         if site.retired || site.name == "topology" {
             return Err(format!("the site name {:?} is retired or reserved", site.name));
+        }
+        if settings.placed_only && topology.placement.small_sites.insert(site.id) && at < old.sites.len() {
+            return Err(format!(
+                "{} keeps every container, and only a new site can be --placed-only",
+                site.name
+            ));
         }
         let number = site.nodes.last().map_or(0, |last| last.number.saturating_add(1));
         let machine = host.machine.clone().unwrap_or_else(|| host.address.machine());

@@ -29,7 +29,7 @@ pub async fn serve(shared: &Arc<Shared>, own: &Identity, stream: Stream, peer: P
         COUNTERS.register(&mut registry, &vitals.topology, shared.router.me.site);
         gauges::register(&mut registry, &vitals, &own.credential());
         stages::register(&mut registry, vitals.stages);
-        for node in shared.zones.all() {
+        for node in shared.zones.serving() {
             let label = ("placement".into(), node.zone.to_string().into());
             let (registry, vitals) = (registry.sub_registry_with_label(label), node.vitals());
             gauges::register_zone(registry, &vitals);

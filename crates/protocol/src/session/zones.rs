@@ -9,8 +9,12 @@ use crate::wire::client::ZoneChoice;
 impl Past {
     /// For a session that looks at this zone, wherever its container belongs.
     pub fn in_zone(zone: ZoneId) -> Self {
+        Self::with_choice(ZoneChoice::Named(zone))
+    }
+
+    pub fn with_choice(choice: ZoneChoice) -> Self {
         let mut past = Self::default();
-        past.zone = ZoneChoice::Named(zone);
+        past.zone = choice;
         past
     }
 
@@ -24,7 +28,7 @@ impl Past {
 
     pub(super) fn enter(&mut self, zone: ZoneId) {
         match self.zone {
-            ZoneChoice::Named(_) => return,
+            ZoneChoice::Named(_) | ZoneChoice::Left => return,
             // Only a container that is unwritten gets placed, so there was nothing to see.
             ZoneChoice::Since(earlier) if earlier != zone => {
                 let earlier = std::mem::take(self);
@@ -41,6 +45,8 @@ impl<W> Session<W> {
     pub fn zone(&self) -> ZoneId {
         match self.past.zone {
             ZoneChoice::Any => ZoneId::DEFAULT,
+            // Nothing there means anything to another site.
+            ZoneChoice::Left => ZoneId::EMPTY,
             ZoneChoice::Since(zone) | ZoneChoice::Named(zone) => zone,
         }
     }

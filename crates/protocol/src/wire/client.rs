@@ -76,6 +76,8 @@ pub enum ZoneChoice {
     Since(ZoneId),
     /// This one. If the container belongs in another, the session can only read and delete.
     Named(ZoneId),
+    /// What old disks have of the container's zone, which the site has left. It too can only read and delete.
+    Left,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,8 +34,27 @@ pub fn between(old: &Topology, new: &Topology) -> Result<Vec<Change>> {
     for lane in old.ended.difference(&new.ended) {
         note(false, format!("wait for the rest of lane {lane} again"));
     }
+    for (id, zone) in new.zones().filter(|&(id, zone)| old.zone(id) != Some(zone)) {
+        let is_moved =
+            old.zone(id).is_some_and(|was| was.lost != zone.lost || old.site_names(id) != new.site_names(id));
+        note(is_moved, format!("place {} at {}", zone.names(), new.site_names(id)));
+    }
+    for container in old.placement.pending.iter().filter(|it| !new.zone_of(it.as_str()).is_placed()) {
+        note(false, format!("let {container} take writes again, at every site"));
+    }
     between_sites(old, new, &mut |text| note(false, text));
     Ok(changes)
+}
+
+/// An edit of the file could place a container that has been written, whose files would then be gone from view.
+pub fn check_placed_by_command(old: &Topology, new: &Topology) -> Result<()> {
+    let mut placed = new.zones().flat_map(|(_, zone)| &zone.containers);
+    match placed.find(|it| !old.zone_of(it.as_str()).is_placed() && !old.placement.pending.contains(*it)) {
+        Some(container) => {
+            anyhow::bail!("only `plait admin place` can place {container}; `plait admin pull` drops the edit")
+        }
+        None => Ok(()),
+    }
 }
 
 fn between_sites(old: &Topology, new: &Topology, note: &mut impl FnMut(String)) {

@@ -7,21 +7,22 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures::TryFutureExt;
 use futures::future::{join_all, select_ok, try_join_all};
 use plait_client::{Direct, Error, Session};
 use plait_model::access::Policy;
-use plait_model::status::{Inventory, Status};
-use plait_model::topology::{Member, Site};
-use plait_model::{LaneId, NodeId, Offset, SiteId, Topology};
+use plait_model::status::Status;
+use plait_model::topology::{Member, Site, ZoneId};
+use plait_model::{NodeId, Topology};
 use plait_net::config::ClientConfig;
 use plait_net::deploy::{self, Deployment};
 use tokio::time::timeout;
 
+use super::room;
+use super::zone::Zone;
 use crate::remote::{self, ANY_CONTAINER};
 
 /// How long a site may take to answer before a command goes on without it.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub const PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Cluster {
     dir: PathBuf,
@@ -166,7 +167,32 @@ impl Cluster {
             self.recipients(new).next().is_some(),
             "only a site that this retires has answered: run the command where it reaches one that stays"
         );
+        self.check_room(new).await?;
         self.check_way_back(new).await
+    }
+
+    /// Fails if a site that the older ones have yet to hear of is too small for their data.
+    async fn check_room(&self, new: &Topology) -> Result<()> {
+        for site in new.sites_of(ZoneId::DEFAULT) {
+            let is_older = |it: &&Reached| {
+                new.sites_of(ZoneId::DEFAULT).any(|old| old.name == it.name && old.id < site.id)
+            };
+            let older = Vec::from_iter(self.sites.iter().filter(is_older));
+            let is_new = !older.is_empty() && older.iter().all(|it| it.topology.site(site.id).is_none());
+            if let (true, Ok(session)) = (is_new, self.session(&site.name)) {
+                let others = try_join_all(older.iter().map(|it| it.session.status())).await?;
+                room::check_running(&session.status().await?, site.remote_copies, &others).with_context(
+                    || {
+                        format!(
+                            "{} was not added; {} (to drop it, stop it and run `plait admin pull`)",
+                            site.name,
+                            room::ADVICE
+                        )
+                    },
+                )?;
+            }
+        }
+        Ok(())
     }
 
     /// Fails if a site has a majority, and would lose that to nodes which `new` adds and which do not run.
@@ -176,7 +202,7 @@ impl Cluster {
             if site.member_ids().all(|node| topology.member(node).is_some()) {
                 continue;
             }
-            let running = self.running_nodes(site).await?;
+            let running = self.main().running_nodes(site).await?;
             let has_majority = |site: &Site| {
                 2 * site.member_ids().filter(|it| running.contains(it)).count() > site.member_ids().count()
             };
@@ -222,57 +248,44 @@ impl Cluster {
         reached.map(|reached| reached.session.clone()).with_context(|| format!("{site} did not answer"))
     }
 
-    pub async fn session_in(&self, site: &str, container: &str) -> Result<Session> {
-        let site = self.written().site_named(site).with_context(|| format!("there is no site {site:?}"))?;
-        connect_in(&self.dir, site, container).await
+    /// Every site, through the nodes that keep the topology.
+    pub fn main(&self) -> Zone {
+        let (dir, cluster) = (self.dir.clone(), self.written().clone());
+        let session = |it: &Reached| Some((cluster.site_named(&it.name)?.id, it.session.clone()));
+        let sessions = self.sites.iter().filter_map(session).collect();
+        Zone { dir, id: ZoneId::DEFAULT, topology: cluster.clone(), cluster, sessions }
     }
 
-    /// A session at the site, or else at another that hears it, perhaps by its gateways.
-    pub async fn way_to(&self, site: &Site) -> Result<Session> {
-        if let Ok(own) = self.session(&site.name) {
-            return Ok(own);
+    /// The zone as the directory has it now.
+    pub async fn zone(&self, id: ZoneId) -> Zone {
+        let mut zone = Zone { id, topology: self.written().zone_topology(id), ..self.main() };
+        if id == ZoneId::DEFAULT {
+            zone.sessions.retain(|&site, _| self.written().main_zone(site) == id);
+            return zone;
         }
-        let tries = self
-            .sites
-            .iter()
-            .map(|it| Box::pin(it.session.status_of(site.id).map_ok(|_| it.session.clone())));
-        Ok(select_ok(tries).await.ok().with_context(|| format!("{} did not answer", site.name))?.0)
-    }
-
-    pub async fn status(&self, site: &str) -> Result<Status> {
-        let site = self.written().site_named(site).with_context(|| format!("there is no site {site:?}"))?;
-        Ok(self.way_to(site).await?.status_of(site.id).await?)
-    }
-
-    pub async fn inventory(&self, site: SiteId) -> Result<Inventory> {
-        self.inventory_with(site, None).await
-    }
-
-    /// Asks through the site itself, or else through the others, which may reach it by its gateways.
-    pub async fn inventory_with(&self, site: SiteId, survey: Option<(LaneId, Offset)>) -> Result<Inventory> {
-        let name = self.written().site(site).map(|site| &site.name);
-        let askers = match self.sites.iter().find(|reached| Some(&reached.name) == name) {
-            Some(own) => vec![own],
-            None => self.sites.iter().collect(),
+        let open = async |site: &Site| match zone.session_in(site, ANY_CONTAINER).await {
+            Ok(session) => Some((site.id, session)),
+            Err(error) => {
+                eprintln!("plait: going on without {}: {:#}", site.name, zone.blame::<()>(Err(error)).err()?);
+                None
+            }
         };
-        let all = try_join_all(askers.iter().map(|asker| asker.session.inventory_with(site, survey))).await?;
-        all.into_iter().max_by_key(|inventory| inventory.nodes.len()).context("no site answered")
+        let sessions =
+            join_all(zone.topology.live_sites().filter(|it| self.session(&it.name).is_ok()).map(open)).await;
+        Zone { sessions: sessions.into_iter().flatten().collect(), ..zone }
     }
 
-    /// The nodes of a site that take a connection, which takes less than a session does.
-    pub async fn running_nodes(&self, site: &Site) -> Result<Vec<NodeId>> {
-        let reached = self.sites.first().context("no site answered")?;
-        let identity = ClientConfig::load(&deploy::admin_file(&self.dir, &reached.name))?.identity;
-        let knocks = site.members().map(async |(node, member)| {
-            let connection = timeout(PATIENCE, Direct::connect(&identity, &member.address, node)).await;
-            matches!(connection, Ok(Ok(_))).then_some(node)
-        });
-        Ok(join_all(knocks).await.into_iter().flatten().collect())
+    /// The zones that have containers: all of them, or those of one site.
+    pub async fn zones(&self, site: Option<&str>) -> Vec<Zone> {
+        let ids = [ZoneId::DEFAULT].into_iter().chain(self.written().zones().map(|(id, _)| id));
+        let is_meant =
+            |&id: &ZoneId| self.written().sites_of(id).any(|it| site.is_none_or(|site| site == it.name));
+        join_all(ids.filter(is_meant).map(|id| self.zone(id))).await
     }
 
-    /// The account of every site that answered.
+    /// The account of every site that answered, for each of its zones.
     pub async fn statuses(&self) -> Result<Vec<Status>> {
-        Ok(try_join_all(self.sites.iter().map(|site| site.session.status())).await?)
+        Ok(try_join_all(self.zones(None).await.iter().map(Zone::statuses)).await?.concat())
     }
 
     pub fn file(&self) -> PathBuf {
@@ -282,14 +295,14 @@ impl Cluster {
 
 /// Opens an administrative session at one site.
 pub async fn connect(dir: &Path, site: &Site) -> Result<Session> {
-    connect_in(dir, site, ANY_CONTAINER).await
+    remote::connect(&operator_config(dir, site)?, ANY_CONTAINER, PATIENCE).await
 }
 
-async fn connect_in(dir: &Path, site: &Site, container: &str) -> Result<Session> {
+pub fn operator_config(dir: &Path, site: &Site) -> Result<ClientConfig> {
     let mut config = deploy::load_as_operator(dir, &deploy::admin_file(dir, &site.name))?;
     // The file lists the nodes that the site began with.
     config.nodes = site.members().map(|(_, member)| member.address.clone()).collect();
-    remote::connect(&config, container, PATIENCE).await
+    Ok(config)
 }
 
 async fn reach(dir: &Path, site: &Site) -> Result<Reached> {

@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::future::join_all;
 use plait_client::Moment;
 use plait_model::access::Policy;
 use plait_model::history::{LengthSetting, Settings};
+use plait_model::topology::ZoneId;
 use plait_model::{Container, Time};
 use plait_net::config::parse_history;
 use plait_net::deploy::next_time;
 
+use super::cluster::Cluster;
 use super::everyone::Everyone;
 use super::{Confirm, Place};
 use crate::remote::{Remote, parse_container};
@@ -51,6 +54,7 @@ fn length(text: &str) -> Result<Length, String> {
 impl Command {
     pub async fn run(self) -> Result<()> {
         let (Self::History { place, .. } | Self::ClearHistory { place, .. }) = &self;
+        let dir = place.dir.clone();
         let (everyone, mut history) = (Everyone::open(&place.dir)?, Box::<Settings>::default());
         match self {
             Self::History { container, length, .. } => {
@@ -63,11 +67,26 @@ impl Command {
                 ensure!(container.snapshot.is_none(), "a snapshot has no history; name its container");
                 ensure!(until.time <= next_time(Time::MIN), "that time is in the future");
                 confirm.ask(&format!("The earlier versions at {path:?} in {container} will be freed."))?;
+                let zone = everyone.deployment.topology().zone_of(container.container.as_str());
+                let names_a_file = !path.is_root();
                 history.cleared.insert(container.container, [(path, until.time)].into());
+                if names_a_file && zone.is_placed() {
+                    drop(everyone);
+                    return amend_zone(&dir, zone, Policy { history, ..Policy::default() }).await;
+                }
             }
         }
         everyone.amend(Policy { history, ..Policy::default() }).await.map(drop)
     }
+}
+
+/// The cluster's policy goes to every site, and the paths of a placed container must not.
+async fn amend_zone(dir: &std::path::Path, zone: ZoneId, amendment: Policy) -> Result<()> {
+    let zone = Cluster::open(dir).await?.zone(zone).await;
+    let outcomes = join_all(zone.sessions.values().map(|session| session.amend(amendment.clone()))).await;
+    let (confirmed, all) = (outcomes.iter().flatten().count(), zone.topology.live_sites().count());
+    ensure!(confirmed > 0, "none of the container's sites has confirmed the change: run the command again");
+    show::line(format_args!("in force at {confirmed} of its {all} sites, whose nodes pass it on"))
 }
 
 fn list(settings: &Settings) -> Result<()> {

@@ -16,8 +16,8 @@ use plait_model::status::{Inventory, Status};
 use plait_model::topology::{Lost, Site};
 use plait_model::{Cut, LaneId, Offset};
 
-use super::cluster::Cluster;
 use super::proof;
+use super::zone::Zone;
 use crate::show;
 
 /// How long a site's nodes may take to read the rest of a lane. They go on for the next try.
@@ -32,7 +32,7 @@ pub struct Unnamed {
 
 /// Takes snapshots of each container that has a held-back log, or a record beyond what is `lost`. Unless `force`, a failure
 /// is a refusal. If no site gives views, it returns the cuts to name after the declaration.
-pub async fn keep(cluster: &Cluster, lost: &[Lost], force: bool) -> Result<Unnamed> {
+pub async fn keep(zone: &Zone, lost: &[Lost], force: bool) -> Result<Unnamed> {
     let insist = |outcome: Result<()>| match outcome {
         Err(error) if force => {
             eprintln!("plait: {error:#}");
@@ -43,56 +43,51 @@ pub async fn keep(cluster: &Cluster, lost: &[Lost], force: bool) -> Result<Unnam
         }
     };
     let (mut containers, mut takers, mut others) = (BTreeSet::new(), Vec::new(), Vec::new());
-    let inventories = proof::inventories(cluster, None).await?;
+    let inventories = proof::inventories(zone, None).await?;
     let stop = |lost: &Lost| {
         let ends = inventories.iter().filter(|it| !it.nodes.is_empty()).map(|it| it.cut.upto(lost.lane));
         Some((lost.lane, ends.min().filter(|&end| end < lost.range.end)?))
     };
     let stop = lost.iter().find_map(stop);
-    for (site, inventory) in
-        cluster.written().live_sites().zip(&inventories).filter(|it| !it.1.nodes.is_empty())
+    for (site, inventory) in zone.topology.live_sites().zip(&inventories).filter(|it| !it.1.nodes.is_empty())
     {
         if let Some(stop) = stop {
-            insist(survey(cluster, inventory, stop, &mut containers).await)?;
+            insist(survey(zone, inventory, stop, &mut containers).await)?;
         }
-        insist(cluster.status(&site.name).await.map(|status| {
+        insist(zone.status(site).await.map(|status| {
             let logs = status.held_back.iter().chain(&status.stranded);
             containers.extend(logs.filter_map(|log| log.container.clone()));
-            match gives_views(site, &status) && cluster.session(&site.name).is_ok() {
+            match gives_views(site, &status) && zone.sessions.contains_key(&site.id) {
                 true => takers.push((site, &inventory.cut)),
                 false => others.push((site.name.clone(), inventory.cut.clone())),
             }
         }))?;
     }
+    containers.retain(|container| zone.cluster.zone_of(container) == zone.id);
     for (site, _) in &takers {
-        insist(keep_at(cluster, site, &containers).await)?;
+        insist(keep_at(zone, site, &containers).await)?;
     }
     others.retain(|(_, cut)| !cut.lanes.is_empty() && !takers.iter().any(|(_, theirs)| theirs.covers(cut)));
     let mut unnamed = Unnamed { containers, cuts: others };
     if let Some((site, _)) = takers.first() {
-        insist(std::mem::take(&mut unnamed).name_at(cluster, site).await)?;
+        insist(std::mem::take(&mut unnamed).name_at(zone, site).await)?;
     }
     Ok(unnamed)
 }
 
 impl Unnamed {
     /// Nothing that those cuts show is freed until a retention window after their sites give views.
-    pub async fn name(self, cluster: &Cluster) -> Result<()> {
-        let reached = cluster.written().live_sites().find(|site| cluster.session(&site.name).is_ok());
-        let named = self.name_at(cluster, reached.context("no site answers")?).await;
+    pub async fn name(self, zone: &Zone) -> Result<()> {
+        let reached = zone.topology.live_sites().find(|site| zone.sessions.contains_key(&site.id));
+        let named = self.name_at(zone, reached.context("no site answers")?).await;
         named.context("the loss is declared, but what the sites showed before is in no snapshot")
     }
 
-    async fn name_at(self, cluster: &Cluster, at: &Site) -> Result<()> {
+    async fn name_at(self, zone: &Zone, at: &Site) -> Result<()> {
         for (site, cut) in self.cuts {
             let name = new_name()?;
             for container in &self.containers {
-                match cluster
-                    .session_in(&at.name, container)
-                    .await?
-                    .create_snapshot_of(&name, cut.clone())
-                    .await
-                {
+                match zone.session_in(at, container).await?.create_snapshot_of(&name, cut.clone()).await {
                     // The cut is from old disks, and the other sites have gone on for a whole window since.
                     Err(Error::Expired(_)) => {}
                     made => report(made.map_err(Into::into), &site, container, &name)?,
@@ -110,7 +105,7 @@ fn gives_views(site: &Site, status: &Status) -> bool {
 
 /// Adds the containers that the nodes of `inventory` have in a lane beyond `stop`, where some site's cut ends.
 async fn survey(
-    cluster: &Cluster,
+    zone: &Zone,
     inventory: &Inventory,
     stop: (LaneId, Offset),
     containers: &mut BTreeSet<String>,
@@ -122,9 +117,9 @@ async fn survey(
         ensure!(
             Instant::now() < deadline,
             "{} is still reading what follows the loss",
-            cluster.written().node_name(node)
+            zone.topology.node_name(node)
         );
-        for (node, holdings) in cluster.inventory_with(inventory.site, Some(stop)).await?.nodes {
+        for (node, holdings) in zone.inventory_with(inventory.site, Some(stop)).await?.nodes {
             containers.extend(holdings.containers.iter().map(ToString::to_string));
             unheard.remove(&node);
         }
@@ -132,19 +127,15 @@ async fn survey(
     Ok(())
 }
 
-async fn keep_at(
-    cluster: &Cluster,
-    Site { name: site, .. }: &Site,
-    containers: &BTreeSet<String>,
-) -> Result<()> {
+async fn keep_at(zone: &Zone, site: &Site, containers: &BTreeSet<String>) -> Result<()> {
     let name = new_name()?;
     for container in containers {
         let create = async {
-            let session = cluster.session_in(site, container).await?;
+            let session = zone.session_in(site, container).await?;
             session.create_snapshot(&name).await?;
             anyhow::Ok(session.close().await?)
         };
-        report(create.await, site, container, &name)?;
+        report(create.await, &site.name, container, &name)?;
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use plait_model::ranges::LaneRanges;
 use plait_model::status::{HeldBack, Missing, Status};
-use plait_model::topology::Lost;
+use plait_model::topology::{Lost, ZoneId};
 use plait_model::{LaneId, Ranges};
 
 use super::cluster::Cluster;
@@ -40,13 +40,18 @@ pub struct DeclareLost {
 impl DeclareLost {
     pub async fn run(self) -> Result<()> {
         let (mut cluster, lane) = (Cluster::open(&self.place.dir).await?, self.lane);
-        let (mut topology, statuses) = (cluster.agreed()?, cluster.statuses().await?);
+        let (mut topology, mut zone, mut statuses) = (cluster.agreed()?, ZoneId::DEFAULT, Vec::new());
+        for candidate in cluster.zones(None).await {
+            if self.listed(&statuses, |_| true).is_empty() {
+                (zone, statuses) = (candidate.id, candidate.statuses().await?);
+            }
+        }
         let listed = self.listed(&statuses, |_| true);
         ensure!(
             !listed.is_empty(),
             "no site reports such a range of lane {lane} as missing; see `plait status`"
         );
-        let author = topology.node_name(lane.author());
+        let author = topology.zone_topology(zone).node_name(lane.author());
         for range in listed.iter() {
             show::line(format_args!(
                 "a site finds no copy of {range:?} of lane {lane}, which {author} wrote"
@@ -56,12 +61,16 @@ impl DeclareLost {
         let vanishing = self.listed(&statuses, |gap| self.let_in || !gap.unpublished);
         let (lost, unnamed) = match vanishing.is_empty() {
             true => Default::default(),
-            false => self.prove(&mut cluster, &statuses, &vanishing).await?,
+            false => self.prove(&mut cluster, zone, &statuses, &vanishing).await?,
         };
         let ends = vanishing != listed;
-        topology.lost.extend(lost.iter().cloned());
-        topology.ended.retain(|&it| it != lane || !self.let_in);
-        topology.ended.extend(ends.then_some(lane));
+        let (all_lost, ended) = match topology.zone_mut(zone) {
+            Some(placed) => (&mut placed.lost, &mut placed.ended),
+            None => (&mut topology.lost, &mut topology.ended),
+        };
+        all_lost.extend(lost.iter().cloned());
+        ended.retain(|&it| it != lane || !self.let_in);
+        ended.extend(ends.then_some(lane));
         cluster.change(topology).await?;
 
         let lost: LaneRanges = lost.into_iter().map(|lost| (lane, lost.range)).collect();
@@ -71,7 +80,7 @@ impl DeclareLost {
         if !lost.is_empty() {
             show::line(format_args!("declared {} of lane {lane} lost", proof::size(&lost)))?;
         }
-        unnamed.name(&cluster).await?;
+        unnamed.name(&cluster.zone(zone).await).await?;
         if ends { self.describe_end(&statuses) } else { Ok(()) }
     }
 
@@ -93,6 +102,7 @@ impl DeclareLost {
     async fn prove(
         &self,
         cluster: &mut Cluster,
+        zone: ZoneId,
         statuses: &[Status],
         ranges: &Ranges,
     ) -> Result<(Vec<Lost>, Unnamed)> {
@@ -117,9 +127,10 @@ impl DeclareLost {
             cluster.reach().await?;
             cluster.agreed()?;
         }
+        let zone = &cluster.zone(zone).await;
         let lost =
-            proof::loss(cluster, ranges.iter().map(|range| (self.lane, range)).collect(), self.force).await?;
-        let unnamed = last_views::keep(cluster, &lost, self.force).await?;
+            proof::loss(zone, ranges.iter().map(|range| (self.lane, range)).collect(), self.force).await?;
+        let unnamed = last_views::keep(zone, &lost, self.force).await?;
         Ok((lost, unnamed))
     }
 

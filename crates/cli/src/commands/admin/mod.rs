@@ -10,9 +10,12 @@ mod keys;
 mod last_views;
 mod losses;
 mod nodes;
+mod place;
 mod proof;
+pub mod room;
 mod sites;
 mod wan;
+mod zone;
 
 use std::io::{Write, stderr, stdin};
 use std::path::PathBuf;
@@ -98,6 +101,8 @@ pub enum Command {
         #[arg(value_name = "NODE[=HOST:PORT]")]
         gateways: Vec<String>,
     },
+    /// Keep a container only at some sites
+    Place(place::Command),
     /// Retire a site for good; it need not be running
     Retire {
         #[command(flatten)]
@@ -211,6 +216,7 @@ impl Command {
                 sites::retire(Cluster::open(&place.dir).await?, &site, force, &confirm).await
             }
             Self::Vouch { place, site } => sites::vouch(&place.dir, &site).await,
+            Self::Place(command) => command.run().await,
             Self::DeclareLost(command) => command.run().await,
         }
     }
@@ -219,10 +225,14 @@ impl Command {
 async fn apply(cluster: &mut Cluster, confirm: &Confirm) -> Result<()> {
     cluster.check_not_behind()?;
     let mut topology = cluster.written().clone();
-    // A `retire` that was killed has left its site closed.
-    if !std::mem::take(&mut topology.closed).is_empty() {
+    // A `retire` or a `place` that was killed has left a site or a container closed.
+    topology.closed.clear();
+    topology.placement.pending.clear();
+    topology.placement.zones.iter_mut().for_each(|zone| zone.reopen());
+    if topology != *cluster.written() {
         topology.version += 1;
     }
+    changes::check_placed_by_command(cluster.running(), &topology)?;
     plait_net::deploy::check_machines(cluster.running(), &topology).map_err(anyhow::Error::msg)?;
     let changes = changes::between(cluster.running(), &topology)
         .context("the directory undoes what the cluster has; if it is stale, run `plait admin pull` first")?;

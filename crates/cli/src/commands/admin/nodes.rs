@@ -9,9 +9,10 @@ use indicatif::ProgressBar;
 use plait_client::{Error, Session};
 use plait_model::status::Status;
 use plait_model::topology::{Member, MemberState};
-use plait_model::{Cut, SiteId, Topology};
+use plait_model::{Cut, NodeId, SiteId, Topology};
 
 use super::cluster::Cluster;
+use super::zone::Zone;
 use super::{Confirm, Wait, proof};
 use crate::show;
 
@@ -49,7 +50,13 @@ pub async fn remove(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
     let mut topology = cluster.agreed()?;
     let (_, site) = find(&mut topology, name)?;
     let node = topology.node_named(name).expect("it has been found");
-    let is_dispensable = async || check_dispensable(&cluster.status(&site).await?, name, topology.version);
+    let zones = if force { Vec::new() } else { cluster.zones(Some(&site)).await };
+    let is_dispensable = async || {
+        for zone in &zones {
+            zone.blame(check_dispensable(&zone.status(zone.site(&site)?).await?, name, topology.version))?;
+        }
+        anyhow::Ok(())
+    };
     let refusal = || format!("will not remove {name} without --force");
     if !force {
         is_dispensable().await.with_context(refusal)?;
@@ -57,7 +64,10 @@ pub async fn remove(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
     confirm.ask(&format!("Remove {name}?"))?;
     if !force {
         is_dispensable().await.with_context(refusal)?;
-        proof::removal(&cluster, node).await.with_context(refusal)?;
+        for zone in &zones {
+            let node = NodeId { site: zone.site(&site)?.id, ..node };
+            zone.blame(proof::removal(zone, node).await).with_context(refusal)?;
+        }
     }
     set_state(&mut cluster, name, MemberState::Removed).await.map(drop)
 }
@@ -94,20 +104,30 @@ fn unsettled(status: &Status, version: u64) -> Option<String> {
 
 /// If asked to, waits for one site or for all. The directory is unlocked meanwhile.
 pub async fn settle(cluster: Cluster, only: Option<&str>, wait: &Wait) -> Result<()> {
+    let zones = if wait.wait { cluster.zones(only).await } else { Vec::new() };
+    settle_zones(cluster, zones, only, wait).await
+}
+
+pub async fn settle_zones(cluster: Cluster, zones: Vec<Zone>, only: Option<&str>, wait: &Wait) -> Result<()> {
+    drop(cluster);
     if !wait.wait {
         return Ok(());
     }
-    let version = cluster.written().version;
-    let sites = cluster.written().live_sites().filter(|site| only.is_none_or(|only| only == site.name));
+    try_join_all(zones.iter().map(async |zone| zone.blame(await_copies(zone, only, wait).await))).await?;
+    show::line("all data has its copies, and the index is complete")
+}
+
+pub async fn await_copies(zone: &Zone, only: Option<&str>, wait: &Wait) -> Result<()> {
+    let version = zone.cluster.version;
+    let sites = zone.topology.live_sites().filter(|site| only.is_none_or(|only| only == site.name));
     let sessions =
-        try_join_all(sites.map(async |site| anyhow::Ok((site.id, cluster.way_to(site).await?)))).await;
+        try_join_all(sites.map(async |site| anyhow::Ok((site.id, zone.way_to(site).await?)))).await;
     let sessions = sessions.context("the change is made, but its end cannot be awaited")?;
     // A site counts only the copies of what it shows, and a new one shows little.
     let mut goal = Cut::default();
     if only.is_none() {
-        proof::inventories(&cluster, None).await?.iter().for_each(|site| goal.join(&site.cut));
+        proof::inventories(zone, None).await?.iter().for_each(|site| goal.join(&site.cut));
     }
-    drop(cluster);
     let (began, bar) = (Instant::now(), ProgressBar::new_spinner());
     for (site, session) in &sessions {
         let (mut steady, mut lag) = (0, Some(&goal).filter(|_| sessions.len() > 1));
@@ -126,7 +146,7 @@ pub async fn settle(cluster: Cluster, only: Option<&str>, wait: &Wait) -> Result
         }
     }
     bar.finish_and_clear();
-    show::line("all data has its copies, and the index is complete")
+    Ok(())
 }
 
 /// Takes `goal` away once the site's cut has reached it.

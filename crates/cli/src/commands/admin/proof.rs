@@ -10,7 +10,7 @@ use plait_model::status::{Holdings, Inventory, inventory};
 use plait_model::topology::{Lost, Site};
 use plait_model::{NodeId, SiteId, Topology};
 
-use super::cluster::Cluster;
+use super::zone::Zone;
 
 /// How long copies that are on their way may take.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -27,9 +27,9 @@ pub fn names(topology: &Topology, nodes: &[NodeId]) -> String {
 }
 
 /// An inventory of each live site, but for `leaving`.
-pub async fn inventories(cluster: &Cluster, leaving: Option<SiteId>) -> Result<Vec<Inventory>> {
-    let sites = cluster.written().live_sites().filter(|site| Some(site.id) != leaving);
-    try_join_all(sites.map(|site| cluster.inventory(site.id))).await
+pub async fn inventories(zone: &Zone, leaving: Option<SiteId>) -> Result<Vec<Inventory>> {
+    let sites = zone.topology.live_sites().filter(|site| Some(site.id) != leaving);
+    try_join_all(sites.map(|site| zone.inventory(site.id))).await
 }
 
 fn silent(topology: &Topology, sites: &[Inventory]) -> Vec<NodeId> {
@@ -41,8 +41,8 @@ fn those(sites: &[Inventory], is_meant: impl Fn(&Holdings) -> bool) -> Vec<NodeI
 }
 
 /// The node's site must have all that the node has, or may have, without it.
-pub async fn removal(cluster: &Cluster, node: NodeId) -> Result<()> {
-    let (topology, mut site) = (cluster.written(), cluster.inventory(node.site).await?);
+pub async fn removal(zone: &Zone, node: NodeId) -> Result<()> {
+    let (topology, mut site) = (&zone.topology, zone.inventory(node.site).await?);
     let hiding = site.hiding(topology);
     if hiding.contains(&node) {
         let why = if hiding.len() > 1 { "two machines are silent" } else { "another has restarted since" };
@@ -64,23 +64,24 @@ pub async fn removal(cluster: &Cluster, node: NodeId) -> Result<()> {
             size(&short)
         );
         tokio::time::sleep(POLL).await;
-        site = cluster.inventory(node.site).await?;
+        site = zone.inventory(node.site).await?;
     }
 }
 
 /// Unless the site is silent, two of the others must have all that it has, or the only other. A flush may have counted on
 /// any of it.
-pub async fn retirement(cluster: &Cluster, leaving: &Inventory) -> Result<()> {
-    let topology = cluster.written();
+pub async fn retirement(zone: &Zone, leaving: &Inventory) -> Result<()> {
+    let topology = &zone.topology;
     let site @ Site { name, .. } = topology.site(leaving.site).context("it is not in the topology")?;
     if leaving.nodes.is_empty() {
-        let statuses = cluster.statuses().await?;
+        let statuses = zone.statuses().await?;
         let is_heard = statuses.iter().flat_map(|it| &it.links).any(|it| it.site == *name && it.reachable);
         ensure!(!is_heard, "another site hears it, but its nodes do not say what they hold");
-        let running = cluster.running_nodes(site).await?;
+        let running = zone.running_nodes(site).await?;
         ensure!(running.is_empty(), "{} may hold writes that no other site has", names(topology, &running));
         return Ok(());
     }
+    ensure!(topology.live_sites().count() > 1, "no other site keeps that: add one with `plait admin place`");
     let staying = topology.live_sites().filter(|other| other.id != site.id);
     ensure!(
         staying.map(|other| usize::from(other.remote_copies)).sum::<usize>() >= 2,
@@ -90,7 +91,7 @@ pub async fn retirement(cluster: &Cluster, leaving: &Inventory) -> Result<()> {
     ensure!(hiding.is_empty(), "{} may hold writes that no other site has", names(topology, &hiding));
     let (kept, deadline) = (leaving.kept(topology), Instant::now() + PATIENCE);
     loop {
-        let others = inventories(cluster, Some(leaving.site)).await?;
+        let others = inventories(zone, Some(leaving.site)).await?;
         let [only_here, short] =
             [1, others.len().min(2)].map(|it| inventory::short_of_sites(&kept, &others, it));
         if short.is_empty() {
@@ -116,10 +117,10 @@ pub async fn retirement(cluster: &Cluster, leaving: &Inventory) -> Result<()> {
 }
 
 /// What a site holds once it has closed. Unlike a silent one, it must say so: it has just been running.
-pub async fn closed_inventory(cluster: &Cluster, site: SiteId) -> Result<Inventory> {
+pub async fn closed_inventory(zone: &Zone, site: SiteId) -> Result<Inventory> {
     let deadline = Instant::now() + PATIENCE;
     loop {
-        let inventory = cluster.inventory(site).await?;
+        let inventory = zone.inventory(site).await?;
         if !inventory.nodes.is_empty() && inventory.nodes.values().all(|holdings| holdings.is_closed) {
             return Ok(inventory);
         }
@@ -129,11 +130,11 @@ pub async fn closed_inventory(cluster: &Cluster, site: SiteId) -> Result<Invento
 }
 
 /// The parts of `listed` that no node has. Unless `force`, every node of every site must say so.
-pub async fn loss(cluster: &Cluster, listed: LaneRanges, force: bool) -> Result<Vec<Lost>> {
-    let (topology, began) = (cluster.written(), Instant::now());
+pub async fn loss(zone: &Zone, listed: LaneRanges, force: bool) -> Result<Vec<Lost>> {
+    let (topology, began) = (&zone.topology, Instant::now());
     // A node knows that it lacks bytes only once it has sought them, which may be after the status has listed them.
     let (sites, lost, unsure) = loop {
-        let sites = inventories(cluster, None).await?;
+        let sites = inventories(zone, None).await?;
         let lost = inventory::held_nowhere(listed.clone(), &sites);
         let unsure = those(&sites, |holdings| !holdings.may_have(&lost).is_empty());
         let is_known = listed.clone().without(&lost).is_empty() || began.elapsed() > PATIENCE;

@@ -3,15 +3,20 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
+use futures::future::try_join_all;
+use plait_client::Session;
+use plait_model::access::Policy;
 use plait_model::status::{Status, Testimony};
-use plait_model::topology::Site;
-use plait_model::{NodeId, SiteId, Topology};
+use plait_model::topology::{Site, ZoneId};
+use plait_model::{NodeId, Topology};
 use plait_net::deploy::Deployment;
 
 use super::cluster::{self, Cluster};
+use super::zone::Zone;
 use super::{Confirm, proof};
 use crate::interrupt::unless_interrupted;
+use crate::remote::ANY_CONTAINER;
 use crate::show;
 
 pub fn find<'a>(topology: &'a mut Topology, name: &str) -> Result<&'a mut Site> {
@@ -31,23 +36,76 @@ pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
     let (mut topology, revocations) = (deployment.topology().clone(), deployment.register()?.policy()?);
     drop(deployment);
     let site = find(&mut topology, name)?.clone();
-    let vouched = match cluster::connect(dir, &site).await {
+    let direct = cluster::connect(dir, &site).await;
+    // A site that lacks a placement would serve that container as an empty one.
+    let own = match &direct {
+        Ok(session) if !topology.placement.zones.is_empty() => session.topology().await?,
+        _ => topology.clone(),
+    };
+    if let (Ok(session), true) =
+        (&direct, own.version < topology.version && own.placement != topology.placement)
+    {
+        session
+            .reconfigure(topology.clone())
+            .await
+            .with_context(|| format!("{name} did not take the present placement"))?;
+    }
+    let is_direct = direct.is_ok();
+    vouch_in(dir, None, &topology, name, direct, revocations.clone()).await?;
+    // Its disks have nothing of a zone that it did not know of.
+    for (zone, _) in
+        topology.zones_at(site.id).filter(|it| own.id_in(it.0, site.id) == topology.id_in(it.0, site.id))
+    {
+        let connect = async {
+            anyhow::ensure!(is_direct, "{name} did not answer");
+            Ok(Session::connect_in(
+                &cluster::operator_config(dir, &site)?,
+                zone,
+                ANY_CONTAINER,
+                cluster::PATIENCE,
+            )
+            .await?)
+        };
+        vouch_in(dir, Some(zone), &topology.zone_topology(zone), name, connect.await, revocations.clone())
+            .await?;
+    }
+    show::line(format_args!("{name} gives views"))
+}
+
+/// For the main zone or a `placed` one, whose `topology` this is.
+async fn vouch_in(
+    dir: &Path,
+    placed: Option<ZoneId>,
+    topology: &Topology,
+    name: &str,
+    direct: Result<Session>,
+    revocations: Policy,
+) -> Result<()> {
+    let site = topology.site_named(name).expect("it is in the zone");
+    let way = async {
+        let cluster = Cluster::open(dir).await?;
+        match placed {
+            Some(zone) => cluster.zone(zone).await.way_to(site).await,
+            None => cluster.main().way_to(site).await,
+        }
+    };
+    let vouched = match direct {
         Ok(session) => session.vouch_with(revocations).await.map(|()| session),
-        Err(error) => match async { Cluster::open(dir).await?.way_to(&site).await }.await {
+        Err(error) => match way.await {
             Ok(session) => session.vouch_for(site.id, revocations).await.map(|()| session),
             Err(_) => return Err(error),
         },
     };
     let session = vouched.with_context(|| format!("{name} needs a majority of its nodes to give views"))?;
-    let awaited = session.status_of(site.id).await.map_or(Vec::new(), |it| awaited(&topology, &site, &it));
+    let awaited = session.status_of(site.id).await.map_or(Vec::new(), |it| awaited(topology, site, &it));
     if !awaited.is_empty() {
         eprintln!(
             "plait: {} may hold both copies of a write, so locks, exclusive creation, `plait flush` and `plait token` can \
              still fail. Start or remove nodes until at most one machine is absent, and vouch again",
-            proof::names(&topology, &awaited)
+            proof::names(topology, &awaited)
         );
     }
-    show::line(format_args!("{name} gives views"))
+    Ok(())
 }
 
 /// The absent nodes that the site needs even if all others' disks are current.
@@ -72,8 +130,20 @@ pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
         if cluster.written().closed.contains(&id) {
             return Ok(true);
         }
-        let leaving = cluster.inventory(id).await?;
-        proof::retirement(cluster, &leaving).await.with_context(refusal).map(|()| !leaving.nodes.is_empty())
+        let mut has_answered = false;
+        for zone in cluster.zones(Some(name)).await {
+            let leaving = zone.inventory(zone.site(name)?.id).await?;
+            // Only the sites of a zone can ask its nodes through gateways.
+            let is_hidden = has_answered && leaving.nodes.is_empty();
+            let proof = if is_hidden {
+                Err(anyhow!("its nodes do not say what they hold"))
+            } else {
+                proof::retirement(&zone, &leaving).await
+            };
+            zone.blame(proof).with_context(refusal)?;
+            has_answered |= !leaving.nodes.is_empty();
+        }
+        anyhow::Ok(has_answered)
     };
     let mut has_run = false;
     if !confirm.yes {
@@ -84,7 +154,11 @@ pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
         cluster.check_delivery(&retired).await?;
     }
     if !force && (is_running(&cluster).await? || has_run) {
-        close_for_good(&mut cluster, id, name).await.with_context(refusal)?;
+        let (mut open, mut closed) = (cluster.written().clone(), cluster.written().clone());
+        open.closed.remove(&id);
+        closed.closed.insert(id);
+        let zones = cluster.zones(Some(name)).await;
+        close_for_good(&mut cluster, &zones, name, open, closed).await.with_context(refusal)?;
     }
     cluster.change(Topology { version: cluster.written().version, ..retired }).await?;
     show::line(format_args!("{name} is retired"))
@@ -92,14 +166,19 @@ pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
 
 /// Closes a site and proves that the others have all that it holds, or else opens it again. No time-out opens it, since
 /// it could not know whether it has been retired meanwhile.
-async fn close_for_good(cluster: &mut Cluster, site: SiteId, name: &str) -> Result<()> {
-    let mut open = cluster.written().clone();
-    open.closed.remove(&site);
-    let mut closed = open.clone();
-    closed.closed.insert(site);
+pub async fn close_for_good(
+    cluster: &mut Cluster,
+    zones: &[Zone],
+    name: &str,
+    open: Topology,
+    closed: Topology,
+) -> Result<()> {
+    let prove = async |zone: &Zone| {
+        proof::retirement(zone, &proof::closed_inventory(zone, zone.site(name)?.id).await?).await
+    };
     let check = async {
         cluster.change(closed).await?;
-        proof::retirement(cluster, &proof::closed_inventory(cluster, site).await?).await
+        try_join_all(zones.iter().map(async |zone| zone.blame(prove(zone).await))).await.map(drop)
     };
     let proven = unless_interrupted(check).await.flatten();
     if proven.is_err()

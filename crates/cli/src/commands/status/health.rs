@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use plait_client::{Error, Options, Session};
-use plait_model::status::Status;
+use futures::future::try_join_all;
+use plait_client::{Error, Options, Past, Session};
+use plait_model::status::{Placed, Status};
 use plait_model::topology::MemberState;
 use plait_model::{ShardId, Topology};
 use plait_net::config::ClientConfig;
@@ -77,15 +78,28 @@ struct Findings {
     warnings: Vec<String>,
 }
 
+impl Findings {
+    /// Adds those about placed containers that do not hold for the others too.
+    fn add(&mut self, other: Findings, Placed { placement, containers, .. }: &Placed) {
+        let name =
+            if containers.is_empty() { format!("placement {placement}") } else { containers.join(", ") };
+        for (own, mut theirs) in [(&mut self.failures, other.failures), (&mut self.warnings, other.warnings)]
+        {
+            theirs.retain(|it| !own.contains(it));
+            own.extend(theirs.iter().map(|it| format!("for {name}, {it}")));
+        }
+    }
+}
+
 impl Health {
     pub async fn run(&self, config: &ClientConfig) -> Result<()> {
         let began = Instant::now();
         let Findings { failures, warnings } = loop {
-            let findings = match self.ask(config).await {
-                Ok((status, topology, is_stuck)) => self.judge(&status, &topology, is_stuck)?,
-                Err(Error::Unavailable(why)) => Findings { failures: vec![why], ..Findings::default() },
-                Err(error) => return Err(error.into()),
-            };
+            let (mut findings, placed) = self.examine(config, Past::default()).await?;
+            let zones =
+                try_join_all(placed.iter().map(|it| self.examine(config, Past::in_zone(it.placement))))
+                    .await?;
+            placed.iter().zip(zones).for_each(|(placed, (theirs, _))| findings.add(theirs, placed));
             if findings.failures.is_empty() || began.elapsed() >= self.wait {
                 break findings;
             }
@@ -99,9 +113,23 @@ impl Health {
         }
     }
 
+    /// Judges the zone that a session with this past opens in, and gives the site's other zones.
+    async fn examine(&self, config: &ClientConfig, past: Past) -> Result<(Findings, Vec<Placed>)> {
+        match self.ask(config, past).await {
+            Ok((status, topology, is_stuck)) => Ok((
+                self.judge(&status, &topology, is_stuck)?,
+                status.placed.into_iter().filter(|it| it.is_here).collect(),
+            )),
+            Err(Error::Unavailable(why)) => {
+                Ok((Findings { failures: vec![why], ..Findings::default() }, Vec::new()))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
     /// Also says whether the site has stopped waiting for nodes that may hide a write.
-    async fn ask(&self, config: &ClientConfig) -> Result<(Status, Topology, bool), Error> {
-        let options = Options { timeout: self.timeout, ..Options::default() };
+    async fn ask(&self, config: &ClientConfig, past: Past) -> Result<(Status, Topology, bool), Error> {
+        let options = Options { timeout: self.timeout, past, ..Options::default() };
         let session = Session::connect_with(config, ANY_CONTAINER, options).await?;
         let (status, topology) = futures::try_join!(session.status(), session.topology())?;
         let is_stuck = status.publishing

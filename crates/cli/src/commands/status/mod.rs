@@ -5,6 +5,7 @@ mod floor;
 mod health;
 mod live;
 mod metrics;
+mod placed;
 mod view;
 
 use anyhow::{Context as _, Result};
@@ -58,7 +59,11 @@ impl Command {
                 if writers {
                     show::line(positions(&view.cut, &session.topology().await?))
                 } else {
-                    show::line(view)
+                    let mut cut = session.cut_of(view);
+                    for zone in session.placed_zones().await? {
+                        cut.0.extend(zone.view().await?.cut().unwrap_or_default().0);
+                    }
+                    show::line(cut)
                 }
             }
             Self::Status { json, watch, all, opening } => {

@@ -5,7 +5,7 @@ use plait_model::query::Voided;
 use plait_model::status::{Ended, HeldBack, LinkStatus, NodeStatus, Status};
 use plait_model::topology::MemberState;
 
-use super::floor;
+use super::{floor, placed};
 use crate::show::{self, Escaped, table};
 
 /// A larger site lists only the nodes that need attention.
@@ -19,6 +19,7 @@ pub fn describe(status: &Status, all: bool) -> String {
     if !status.links.is_empty() {
         parts.push(table(["SITE", "LINK", "LAG", "TO RECEIVE", "TO SEND"], status.links.iter().map(link)));
     }
+    parts.extend(placed::describe(status));
     for (heading, nodes) in [
         ("SILENT, AND MAY HOLD THE ONLY COPY OF A WRITE", &status.hiding),
         ("SILENT SINCE ANOTHER SITE RESTARTED OR WAS RETIRED", &status.unheard),
@@ -130,14 +131,20 @@ fn rest(count: usize, shown: usize) -> String {
     }
 }
 
-fn summary(status: &Status) -> String {
+pub fn verdict(status: &Status) -> String {
     let verdict = match (status.waiting, status.publishing, status.caught_up) {
         (Some(waiting), ..) => &format!("NO VIEWS: {waiting}"),
         (None, false, _) => "NOT PUBLISHING: views stand still until a majority of its nodes is up",
         (None, true, true) => "caught up",
         (None, true, false) => "not caught up",
     };
-    let alone = if status.links.is_empty() {
+    verdict.into()
+}
+
+fn summary(status: &Status) -> String {
+    let verdict =
+        verdict(status) + if status.placed_only { " (it keeps only placed containers)" } else { "" };
+    let alone = if status.links.is_empty() && !status.placed_only {
         " (this is the only site, so there is nowhere to flush to)"
     } else {
         ""

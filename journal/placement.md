@@ -1,0 +1,82 @@
+# Placement: one more instance of the protocol for each set of sites
+
+**Problem.** Every byte went to every site. Controlled data could not stay in its country, scratch cost six copies, and no site could be smaller
+than the data. The constraint was to change neither what counts as a copy nor what a flush needs, since [hollow copies](hollow-copies.md) did, and lost data.
+
+Only the chosen option of each part below was built. The others were rejected by reading the code.
+
+## What is placed
+
+- *Names everywhere, bytes at some sites* makes hollow copies the normal case, and shows every name to every site.
+- *A lane for each set of sites* breaks whole-cut dependencies, adoption, the census, snapshots and the floor. Each assumes that every site gets every lane.
+- **A zone**, a second instance of the protocol on some sites, changes none of them. Its price is that causality stops at its edge, and an idle cost for each zone.
+
+## How a machine runs several
+
+- *Child processes* need sockets passed before the handshake, or a proxy after it. A pause or a kill would have to reach each, and caps and the space limit would need messages.
+- **Nodes in one process** share the port, the handshake, the threads and a counter of space. A connection names its zone after the handshake.
+
+## Sites have other ids within a zone
+
+The first plan kept the cluster's ids and only left sites out. But the protocol takes a higher id for a later site, when it decides who may speak for a
+restarted site's past. Adding Arden to a zone of Brisk and Corvel would have broken that. And a retired id never returns, so a site that was taken away could not be
+added again. So a site's id in a zone is its place in the order of joining, and a zone's topology counts its versions from 1. The state machine sees only cases that
+the simulation already covers. Ids are translated where connections open.
+
+## A site that is restored to before the placement
+
+It cannot know, and must take writes while cut off. They then sit in lanes that also carry other containers' writes.
+
+| Option | Why not |
+| --- | --- |
+| Refuse writes to unwritten containers while a site waits | It ends promise 5 for every cluster, also those that place nothing. |
+| A lane for each container while a site waits | A node's two lanes are assumed in many places, and a lane that never ships is "missing" at the other sites. |
+| Ship nothing until the site has caught up | Two sites that wait need each other's data. It also does not say what to do with the lane afterwards. |
+| Ship the batches thinned | Thinning keeps the index, which has the names. |
+
+**Choice: two small rules.** Every connection begins with its sender's topology, and lanes go only to those who ask. So a node has the asker's placement before it
+ships, with no state and no wait. And whatever leaves a site passes one filter, which empties the chunks of placed containers and zeroes their blocks, at the same offsets.
+The writes stay as ordinary files of the default zone at that one site, so `plait lost` only has to list them. This gives up "a lane's bytes are the same on every disk" for
+those chunks. If their site loses both its copies, they are gone.
+
+Batches had to gain one field: the log of each staged block. Without it, the blocks of a large put could not be told from a neighbour's.
+
+Two sites that are both restored, with old topology files, look exactly like two sites in a partition before the placement, which must flush to each other. No rule can separate those.
+
+## Placing races with a first write
+
+Checking and then placing would hide a write that came between. So the command first closes the container at every running node, checks again, and only then places it.
+
+## Taking a site away
+
+It is closed and proved as for `retire`, and then deletes its directory. The first version deleted whenever the topology said that the site had left. That loses
+acknowledged writes: a site that is restored to before it left takes writes, hears the news, and deletes them. Now a node deletes only if its own disk says that it was closed.
+Any other runs on as a lone site that serves only `plait lost`, until the operator passes `--force`. Deleting by the files' times, or once the lone site's cut
+showed nothing new, was rejected: one leans on clocks, and with the other the first node to delete can take away the rest's majority.
+
+## Caps
+
+Equal fixed shares would halve the ordinary containers' rate at the first placement. Instead each node reports the sum of all its zones' demands to each zone's cutter. All cutters
+then find about the same level, and the node divides its ration among its zones. No message changed.
+
+## A leak outside the lanes
+
+`clear-history CONTAINER/PATH` puts a path in the policy, which goes to every site. For a placed container it now goes to that zone's nodes only. The policy passes from the main zone
+to the others and never back, also because a zone of one site would otherwise confirm the acts of a revoked administrator.
+
+## Measured
+
+`bench/placement.py`, once, with a debug build, three nodes a site, on a 32-core machine with a load average near 100.
+
+| Placements | An idle node's processor time | Its own memory | Threads |
+| ---: | ---: | ---: | ---: |
+| 0 | 2.1% of a core | 13 MiB | 21 |
+| 1 | 3.1% | 15 MiB | 32 |
+| 8 | 8.4% | 26 MiB | 113 |
+
+| 300 puts of 4 KiB in turn, with a round trip of 40 ms | Acknowledged: p50, p99 | Read at the other site: p50, p99 |
+| --- | --- | --- |
+| An ordinary container | 2.4, 8.2 ms | 29.4, 40.3 ms |
+| A placed one | 2.1, 7.9 ms | 30.2, 46.8 ms |
+
+**A wrong guess.** A node first judged whether a new site was too small by its own disk, times the size of its site. With one file, one node of three held nothing, and let the site in. It now goes by the cut.

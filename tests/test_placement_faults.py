@@ -1,0 +1,203 @@
+"""Under faults, a placed container keeps the promises, and no trace of it reaches another site."""
+
+import contextlib
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+
+import plait
+import pytest
+from harness import BINARY, PATIENCE, SITES, eventually, noise, paths, run
+from wiretap import Wiretap, on_disk
+
+# It does not compress, so any part of it can be searched for.
+LARGE = noise(1 << 20)
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    return new_cluster("--rtt=10", "--retention=2s", "--repair-after=5s")
+
+
+@pytest.fixture
+def corvel(cluster):
+    cluster.down()
+    with contextlib.closing(Wiretap(cluster, "corvel", 2)) as tap:
+        cluster.dev("up")
+        yield tap
+
+
+def place(cluster, containers, **expected):
+    return cluster.admin("place", containers, "--sites=arden,brisk", **expected)
+
+
+def start(cluster, *nodes):
+    for node in nodes:
+        cluster.dev("start", node)
+
+
+@contextlib.contextmanager
+def restored_afterwards(cluster, site, folder):
+    """The site comes back cut off, with the disks and the topology files that it had before the block."""
+    cluster.kill(*(nodes := cluster.nodes(site)))
+    for node in nodes:
+        shutil.copytree(cluster.dir / node, folder / node, ignore=shutil.ignore_patterns("pid", "log"))
+    cluster.dev("up")
+    yield
+    cluster.destroy(*nodes)
+    shutil.copytree(folder, cluster.dir, dirs_exist_ok=True)
+    cluster.dev("partition", site)
+    start(cluster, *nodes)
+
+
+def test_a_site_restored_to_before_the_placement_ships_none_of_what_it_takes(cluster, corvel, tmp_path):
+    with restored_afterwards(cluster, "arden", tmp_path):
+        place(cluster, "genomes")
+        (survivor := cluster.connect("arden", "genomes", timeout=5)).put("SECRET-flushed", b"flushed")
+        survivor.flush(PATIENCE)
+    with pytest.raises(plait.UnavailableError):
+        survivor.put("SECRET-survivor", b"")
+    survivor.abort()
+
+    # Several of each, so that they share nodes and batches.
+    secret, public = ([cluster.connect("arden", it) for _ in range(4)] for it in ("genomes", "open"))
+    for number in range(4):
+        secret[number].put_many({f"SECRET-dir/{number}": b"SECRET bytes"})
+        public[number].put(f"PUBLIC/{number}", b"public")
+    secret[0].put("SECRET-large", LARGE)
+    public[0].put("large", noise(1 << 20, 1))
+    cluster.dev("heal")
+
+    with plait.connect(cluster.config("corvel"), "open", early=True) as early:
+        for session in public:
+            early.wait_for(session.token(), PATIENCE)
+            session.flush(PATIENCE)
+        assert len(paths(early.list("PUBLIC"))) == 4
+        assert early.get("large") == noise(1 << 20, 1)
+    with pytest.raises(plait.FlushError, match="plait lost genomes"):
+        secret[0].flush(PATIENCE)
+    for site in SITES:
+        eventually(lambda site=site: cluster.status(site)["caught_up"])
+    eventually(lambda: cluster.status("arden")["misplaced"] == ["genomes"])
+
+    session = cluster.connect("arden", "genomes")
+    assert paths(session.list()) == ["SECRET-flushed"]
+    lost = {write.path: session.get_lost(write) for write in session.lost()}
+    assert lost == {"SECRET-large": LARGE} | {f"SECRET-dir/{number}": b"SECRET bytes" for number in range(4)}
+    cluster.run("arden", "lost", "genomes", "--dismiss-all")
+    assert not list(session.lost())
+
+    # A site that starts afresh is sent the same batches again, thinned or from another holder.
+    cluster.destroy(*cluster.nodes("corvel"))
+    cluster.dev("up")
+    assert cluster.connect("corvel", "open").get("large") == noise(1 << 20, 1)
+    eventually(lambda: cluster.status("corvel")["caught_up"])
+    corvel.check(b"PUBLIC", b"SECRET", *(LARGE[at:][:16] for at in range(0, len(LARGE), 100_000)))
+
+
+def test_an_outside_site_that_was_restored_keeps_what_it_takes_for_plait_lost(cluster, tmp_path):
+    with restored_afterwards(cluster, "corvel", tmp_path):
+        place(cluster, "genomes")
+    cluster.connect("corvel", "genomes").put("a", b"taken")
+    cluster.admin("vouch", "corvel")
+    assert b"placed at arden, brisk" in cluster.run("corvel", "cat", "genomes/a", code=1).stderr
+    listed = eventually(lambda: cluster.run("corvel", "lost", "genomes", code=None).stdout)
+    write = listed.splitlines()[1].split()[0]
+    assert cluster.run("corvel", "lost", "genomes", "--get", write, "-").stdout == b"taken"
+
+
+def test_a_site_restored_to_before_it_was_taken_away_keeps_what_it_takes_for_plait_lost(
+    cluster, corvel, tmp_path
+):
+    cluster.admin("place", "genomes", "--sites=arden,brisk,corvel")
+    cluster.run(
+        "corvel", "wait", cluster.run("arden", "put", "--token", "-", "genomes/EARLIER").stdout.strip()
+    )
+    with restored_afterwards(cluster, "corvel", tmp_path):
+        place(cluster, "genomes")
+        cluster.run("arden", "put", "--flush", "-", "genomes/SECRET")
+    cluster.connect("corvel", "genomes").put("taken", b"bytes")
+    cluster.dev("heal")
+    eventually(lambda: b"OLD COPIES" in cluster.run("corvel", "status").stdout)
+    assert b"placed at arden, brisk" in cluster.run("corvel", "cat", "genomes/EARLIER", code=1).stderr
+    [write] = eventually(lambda: cluster.run("corvel", "lost", "genomes").stdout).splitlines()[1:]
+    assert cluster.run("corvel", "lost", "genomes", "--get", write.split()[0], "-").stdout == b"bytes"
+    corvel.check(b"EARLIER", b"SECRET")
+    cluster.admin("place", "genomes", "--sites=arden,brisk", "--force")
+    eventually(lambda: not on_disk(cluster, "corvel", b"EARLIER"), "Corvel to delete its copies")
+
+
+def test_placing_needs_every_node_that_may_be_running(cluster):
+    os.kill(cluster.pid("corvel-1"), signal.SIGSTOP)
+    assert b"corvel-1 may be running" in place(cluster, "genomes", code=1).stderr
+    cluster.kill("corvel-1", "arden-1")
+    files = {file: file.read_text() for file in cluster.dir.glob("*-1/topology.toml")}
+    place(cluster, "genomes")
+    cluster.run("arden", "put", "-", "genomes/a", input=b"a")
+    cluster.run("arden", "flush", "genomes")
+    for file, text in files.items():
+        file.write_text(text)
+    start(cluster, "corvel-1", "arden-1")
+    cluster.run("arden", "health", "--strict", f"--wait={PATIENCE}")
+    cluster.kill("arden-0")
+    cluster.run("arden", "put", "--flush", "-", "genomes/b")
+
+
+def test_the_history_checker_passes_on_a_placed_container_beside_an_ordinary_one(cluster, corvel, tmp_path):
+    runs = {1: SITES[:2], 2: SITES}
+    place(cluster, "check-1,check-1-side,markers")
+    markers = [cluster.connect(site, "markers") for site in runs[1]]
+
+    def check(command, seed, *options):
+        output = tmp_path / f"{seed}.{command}"
+        return [
+            "check",
+            command,
+            *map(cluster.config, runs[seed]),
+            f"--output={output}",
+            f"--seed={seed}",
+            *options,
+        ]
+
+    def pause():
+        for session in markers:
+            session.put(f"SECRET-{time.time()}", b"SECRET")
+        time.sleep(2)
+
+    options = ["--seconds=600", "--rate=40", "--sessions=3"]
+    recorders = [subprocess.Popen([BINARY, *check("record", seed, *options)]) for seed in runs]
+    try:
+        pause()
+        # Corvel could relay between the two.
+        cluster.dev("partition", "arden", "brisk")
+        cluster.kill("arden-0", "corvel-0")
+        pause()
+        cluster.dev("heal")
+        cluster.destroy("brisk-1")
+        start(cluster, "arden-0", "corvel-0", "brisk-1")
+        for site in SITES:
+            cluster.run(site, "health", "--strict", f"--wait={PATIENCE}")
+        os.kill(cluster.pid("arden-1"), signal.SIGSTOP)
+        pause()
+        os.kill(cluster.pid("arden-1"), signal.SIGCONT)
+        cluster.kill(*cluster.nodes("brisk"))
+        cluster.dev("up")
+        pause()
+    finally:
+        for recorder in recorders:
+            recorder.terminate()
+        assert [recorder.wait(PATIENCE) for recorder in recorders] == [0, 0]
+    for seed in runs:
+        run(*check("final", seed))
+        done = run("check", "verify", *tmp_path.glob(f"{seed}.*"), code=None)
+        assert done.returncode == 0, done.stdout.decode()
+        for rule in b"durable", b"flushed", b"causal", b"token", b"monotonic", b"converge":
+            assert re.search(rb"^  %s +[1-9]\d* +0$" % rule, done.stdout, re.MULTILINE), done.stdout.decode()
+    cluster.run("corvel", "wait", cluster.run("arden", "put", "--token", "-", "open/PUBLIC").stdout.strip())
+    # Every message and file that has any of the placed data names its lane.
+    lanes = {bytes.fromhex(it.name)[::-1] for it in cluster.dir.glob("*/data/placed/*/lanes/" + "?" * 16)}
+    assert len(lanes) > 4
+    corvel.check(b"PUBLIC", b"SECRET", *lanes)
