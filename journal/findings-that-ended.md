@@ -18,6 +18,7 @@ These were in [open findings](open-findings.md). Each was fixed, ends in [`plait
 | A dropped rename got in if the next batch was declared lost and the cutter changed | Reproduced and [fixed](bugs/operator/a_dropped_rename_stays_dropped_when_a_later_range_is_declared_lost.md). |
 | The status listed writes to a restored file as void | Reproduced, after a put whose bytes are lost. The note of a void write names its cause, and a loss of only that cause's bytes left the note standing. The list now asks whether the file is there again. `a_write_to_a_file_that_a_loss_brings_back_is_no_longer_listed_as_void` also has an undone rename. |
 | A warning that "a record names bytes that no holder has", with no file unreadable | A node knows only that it sought bytes in vain. Its floor may be behind, and only the cutter can tell whether a cut shows them. The line now says that much, and is no warning. The status and `plait health` raise the alarm, as before. No test reads the log. |
+| Two renames of one file both succeeded after a node was cut off for 10 s | Reproduced in the simulation, and [fixed](bugs/renames/a_rename_that_is_held_up_past_its_claim_succeeds_only_if_nobody_came_between.md): the one that was held up fails. |
 | `plait mv` and Python's rename did not claim their target | 45 of 100 races showed it. [All changes of name](changes-of-name.md) now claim. |
 | A rename went on after 2 s without its panel | It fails as unavailable. |
 | A mount's call that waited for a dead client's claim held up all others | There is no lock on all of a mount's paths any more. |

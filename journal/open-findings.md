@@ -17,7 +17,6 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
   or for lost bytes alone. `a_lost_range_stays_listed_while_an_emptied_node_seeks_it` keeps the second.
 - After `--let-in`, a full site that had early views of a lost rename lists the freed bytes of its late file as missing. It is never "caught up", and `declare-lost` cannot give them up. No file is affected.
   `no_early_view_shows_such_a_file_once_its_bytes_can_be_freed` shows it if it is made to settle.
-- If a node is cut off for over 10 s between the check of a rename's claim and the copy of its batch, and the renamer is silent as long, the rename can take effect after another session has had the name.
   Both renames of one file then succeed. Runs showed that only while [the check was left out](trips.md#not-done). The panels of names could wait for such a write as those of files do, but nobody would then get the name while both are silent.
 
 ## Progress

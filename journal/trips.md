@@ -66,7 +66,7 @@ An append goes to its writer's newest file. So it must follow that file's rename
 behind it. With 180 writers the busiest makes over 200 such appends a second, which leaves under 5 ms for each. They used to wait for the rename's end too, and now follow it once it is queued.
 
 To break that chain, a rename would have to name its put by its number in the session, and the home node fill in the blocks. It could then share the put's batch, and would borrow nothing.
-That is not built. Its trap is a failover between the two.
+Its trap is a failover between the two. [It has since been built](pipelined-commits.md).
 
 ## Not done
 
