@@ -127,3 +127,27 @@ def test_concurrent_chunks_share_calls_and_keep_their_own_errors(fs, container, 
         assert new == b"2" and isinstance(missing, FileNotFoundError) and got == list(chunks.values())
 
     asyncio.run(work())
+
+
+def test_a_list_is_moved_in_its_order_with_one_publication(fs, container, arden, publications):
+    names = [f"{number * 37 % 100}" for number in range(100)]
+    fs.pipe({f"{container}/in/{name}": name.encode() for name in names} | {f"{container}/in/d/f": b"f"})
+    names.insert(50, "d")
+    targets = [f"in/{name}.done" if number % 3 else f"out/{name}" for number, name in enumerate(names)]
+    publications.clear()
+    fs.mv([f"{container}/in/{name}" for name in names], [f"{container}/{it}" for it in targets])
+    assert publications == [container]
+    arden.wait_for(fs.session(container).token())
+    files = [f"{it}/f" if name == "d" else it for name, it in zip(names, targets, strict=True)]
+    assert [it.path for it in arden.history() if it.path in files] == files
+    assert arden.get_many(files) == [name.replace("d", "f").encode() for name in names]
+    assert {it.path for it in arden.list(recursive=True)} == set(files)
+
+
+def test_a_file_that_is_opened_for_writing_follows_a_link_that_was_just_published(fs, container, arden):
+    for number in range(20):
+        arden.symlink(f"target{number}", f"link{number}")
+        arden.publish()
+        with fs.open(f"{container}/link{number}", "wb") as file:
+            file.write(b"new")
+        assert fs.cat_file(f"{container}/target{number}") == b"new"

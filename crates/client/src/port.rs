@@ -82,8 +82,12 @@ impl Port {
     /// A caller's step, which may leave the transport something to do.
     pub(crate) fn act<T>(&self, act: impl FnOnce(&mut Machine, Now) -> T) -> T {
         let result = self.step(act);
-        self.work.notify_one();
+        self.wake();
         result
+    }
+
+    pub(crate) fn wake(&self) {
+        self.work.notify_one();
     }
 
     pub(crate) fn inspect<T>(&self, look: impl FnOnce(&Machine) -> T) -> T {

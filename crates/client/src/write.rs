@@ -1,5 +1,7 @@
 //! Writes. Only the delete of a late file reads first, and each is atomic whatever its size.
 
+mod moves;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::pin::Pin;
@@ -338,6 +340,10 @@ fn draft(path: impl AsRef<[u8]>, change: Change, payload: Option<Payload>) -> Re
 impl Session {
     /// Queues an operation once the window has room and no rename holds its path.
     pub(crate) async fn queue(&self, draft: Draft) -> Result<Pending> {
+        self.queue_corked(draft).await.inspect(|_| self.uncork())
+    }
+
+    async fn queue_corked(&self, draft: Draft) -> Result<Pending> {
         if !draft.edits.is_empty() || draft.payload.is_some() {
             self.check_writable()?;
         }
@@ -350,7 +356,7 @@ impl Session {
                 room.await;
             }
         }
-        Ok(self.0.gate.pass(draft, |draft| self.queue_now([draft], self.0.timeout)).await)
+        Ok(self.0.gate.pass(draft, |draft| self.stamp([draft], self.0.timeout)).await)
     }
 
     /// Makes a write that starts now sort after all that was published a second ago.
@@ -367,13 +373,19 @@ impl Session {
         drafts: impl IntoIterator<Item = Draft>,
         timeout: std::time::Duration,
     ) -> Pending {
+        let pending = self.stamp(drafts, timeout);
+        self.uncork();
+        pending
+    }
+
+    fn stamp(&self, drafts: impl IntoIterator<Item = Draft>, timeout: std::time::Duration) -> Pending {
         let (waiter, awaited) = oneshot::channel();
         let drafts = drafts.into_iter().map(|draft| Draft {
             series: self.1.series.clone(),
             is_awaited: self.1.is_awaited,
             ..draft
         });
-        let key = self.port().act(|machine, now| {
+        let key = self.port().step(|machine, now| {
             machine.write(now, drafts, now.saturating_add(timeout), waiter);
             machine.last_key()
         });
@@ -428,6 +440,17 @@ impl Session {
             return self.start_deleting_late(Path::file(path)?).await;
         }
         self.queue(draft(path, change, None)?).await
+    }
+
+    /// Gives a change its place in the order, but leaves it to go out with the session's next request. So it can share a
+    /// sync with a write that is about to follow. The caller must see to that request, or call [`Self::uncork`].
+    pub async fn start_corked(&self, path: &Path, change: Change) -> Result<Pending> {
+        self.queue_corked(draft(path, change, None)?).await
+    }
+
+    /// Sends all that is queued.
+    pub fn uncork(&self) {
+        self.port().wake();
     }
 
     /// More writes may reach a late file that sort before any delete, and nobody has seen those yet.

@@ -196,10 +196,16 @@ impl Output {
         block(py, async {
             let mut slot = file.contents.clone().lock_owned().await;
             // An interrupt ends only the wait, so what is kept then is the whole file.
-            let assembling = file
-                .runtime
-                .spawn(async move { slot.as_mut().ok_or_else(ended)?.assemble().await.map(|()| slot) });
-            let mut slot = assembling.await.map_err(|error| Error::Local(error.to_string()))??;
+            let mut assembling =
+                Box::pin(async move { slot.as_mut().ok_or_else(ended)?.assemble().await.map(|()| slot) });
+            let mut slot = match assembling.as_mut().now_or_never() {
+                Some(assembled) => assembled?,
+                None => file
+                    .runtime
+                    .spawn(assembling)
+                    .await
+                    .map_err(|error| Error::Local(error.to_string()))??,
+            };
             let upload = slot.as_mut().and_then(|it| it.upload.as_mut()).ok_or_else(ended)?;
             file.target.commit(upload, occupant).await.map(|()| *slot = None)
         })

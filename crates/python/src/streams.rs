@@ -1,11 +1,18 @@
 //! Writes whose path is chosen before their bytes come.
 
-use plait_client::{Attrs, Bytes, Error, Path, Purpose, Session, Stat, Write};
-use plait_model::limits;
+use std::time::{Duration, Instant};
+
+use plait_client::{Attrs, Bytes, Error, Path, Place, Purpose, Session, Stat, Write};
+use plait_model::{OrderKey, limits};
 use pyo3::prelude::*;
+use pyo3::types::PyBytes;
 
 use crate::blocking::{Owned, block};
+use crate::connection::{AttrFields, Connection};
 use crate::version::identity;
+
+/// Others can always come between a look and its write, so one that is this young need not be repeated.
+const LOOK_LASTS: Duration = Duration::from_millis(2);
 
 #[pyclass(frozen, module = "plait._native")]
 pub struct Appender(pub Owned<plait_client::Appender>);
@@ -32,6 +39,32 @@ pub enum Occupant {
     Refuse,
 }
 
+/// What a writer has found at a name.
+#[derive(Clone)]
+struct Look {
+    place: Place,
+    at: Instant,
+    /// The highest key that the session had written or seen by then.
+    key: OrderKey,
+}
+
+impl Look {
+    /// If it `refreshes`, it shows all that the site has published.
+    async fn at(session: &Session, name: &[u8], refreshes: bool) -> Result<Self, Error> {
+        let (views, look) = (session.horizon().views, || session.place(name, Purpose::File));
+        let refreshing = async { if refreshes { session.refresh().await } else { Ok(()) } };
+        let ((), mut place) = futures::try_join!(refreshing, async { Ok(look().await) })?;
+        if refreshes && session.horizon().views != views {
+            place = look().await;
+        }
+        Ok(Self { place: place?, at: Instant::now(), key: session.highest_key() })
+    }
+
+    fn holds(&self, session: &Session) -> bool {
+        self.at.elapsed() < LOOK_LASTS && session.highest_key() == self.key
+    }
+}
+
 /// Where an upload goes.
 #[derive(Clone)]
 pub struct Target {
@@ -41,6 +74,7 @@ pub struct Target {
     pub occupant: Occupant,
     /// The file that the upload began as a copy of.
     original: Option<Stat>,
+    look: Option<Look>,
 }
 
 impl Target {
@@ -60,7 +94,10 @@ impl Target {
             return claim.finish().await;
         }
         // Much time may have passed since the caller looked.
-        let place = session.place(&self.path, Purpose::File).await?;
+        let place = match self.look.as_ref().filter(|look| look.holds(session)) {
+            Some(look) => look.place.clone(),
+            None => session.place(&self.path, Purpose::File).await?,
+        };
         let attrs = if let Occupant::Narrow = occupant { place.narrow(attrs) } else { attrs };
         upload.duplicate().await?.commit(&place.path, Write::Put(attrs)).await?.await
     }
@@ -82,7 +119,14 @@ pub struct Upload(Owned<Target>);
 
 impl Upload {
     pub fn new(session: &Session, path: Path, attrs: Attrs, occupant: Occupant) -> Self {
-        Self(Owned::new(Target { session: session.clone(), path, attrs, occupant, original: None }))
+        Self(Owned::new(Target {
+            session: session.clone(),
+            path,
+            attrs,
+            occupant,
+            original: None,
+            look: None,
+        }))
     }
 
     pub fn updating(session: &Session, original: Stat) -> Self {
@@ -94,6 +138,7 @@ impl Upload {
             attrs,
             occupant: Occupant::Replace,
             original: Some(original),
+            look: None,
         }))
     }
 
@@ -111,6 +156,23 @@ pub async fn feed(upload: &mut plait_client::Upload, data: &[u8]) -> Result<(), 
 
 #[pymethods]
 impl Upload {
+    /// One that replaces the file that `name` leads to and does not widen its mode, with that file's path. If it
+    /// `refreshes`, the session first catches up with its site.
+    #[staticmethod]
+    fn replacing<'py>(
+        py: Python<'py>,
+        connection: &Connection,
+        name: &[u8],
+        attrs: AttrFields,
+        refreshes: bool,
+    ) -> PyResult<(Self, Bound<'py, PyBytes>)> {
+        let session = connection.session(py)?.clone();
+        let look = block(py, Look::at(&session, name, refreshes))?;
+        let (path, shown) = (look.place.path.clone(), PyBytes::new(py, look.place.path.as_bytes()));
+        let (attrs, occupant, look) = (attrs.into(), Occupant::Narrow, Some(look));
+        Ok((Self(Owned::new(Target { session, path, attrs, occupant, original: None, look })), shown))
+    }
+
     fn commit(&self, py: Python<'_>, data: &[u8]) -> PyResult<()> {
         let target = self.target(py)?;
         block(py, async {

@@ -7,6 +7,7 @@ from typing import Any
 from fsspec.spec import AbstractBufferedFile
 
 from .. import _args, _native
+from .._records import decode
 from .._streams import OutputFile
 from ..errors import StaleError
 from ._base import Base
@@ -49,27 +50,35 @@ class WriteFile(OutputFile, ReadsToo):
     ) -> None:
         """If it `is_copy`, its caller still has the bytes and sees any error, so a failure keeps none."""
         self._is_copy = is_copy
-        self.session, path = fs._locate(name)
         self._is_update = mode.startswith("r")
-        if mode.startswith("x"):
-            self.place = self.session._new_place(path)
-        else:
-            self.place = self.session._place(path, "edit" if self._is_update else "file")
+        upload = self._find_place(fs, name, mode, _args.attrs("file", bits=bits))
         AbstractBufferedFile.__init__(self, fs, name, "wb", **options)
         self.mode = mode
-        self._open(self._copy_old() if self._is_update else self._new_output(bits), name)
+        self._open(_native.Output(upload, "+" in mode, self.blocksize) if upload else self._copy_old(), name)
 
-    def _new_output(self, bits: int | None) -> _native.Output:
-        occupant: Any = "refuse" if self.mode.startswith("x") else "narrow"
-        upload = self.session._upload(self.place.path, _args.attrs("file", bits=bits), occupant)
-        return _native.Output(upload, "+" in self.mode, self.blocksize)
+    def _find_place(self, fs: Base, name: str, mode: str, attrs: _args.Attrs) -> _native.Upload | None:
+        """Sets the session and the file's path there. An update has no upload yet."""
+        container, path = fs._split(name)
+        if mode.startswith("w") and path:
+            is_part = fs._outer_call() is not None
+            self.session = fs._fresh(container) if is_part else fs._sessions.on(container)
+            connection = self.session._link.connection()
+            upload, found = _native.Upload.replacing(connection, _args.path(path), attrs, not is_part)
+            self.place = decode(found)
+            return upload
+        self.session = fs._fresh(container)
+        if mode.startswith("x"):
+            self.place = self.session._new_place(path).path
+            return self.session._upload(self.place, attrs, "refuse")
+        self.place = self.session._place(path, "edit" if self._is_update else "file").path
+        return None
 
     def _copy_old(self) -> _native.Output:
         with self.session.view() as view, contextlib.ExitStack() as on_failure:
-            upload = self.session._link.connection().update(view._reader(), _args.path(self.place.path))
+            upload = self.session._link.connection().update(view._reader(), _args.path(self.place))
             output = _native.Output(upload, "+" in self.mode, self.blocksize)
             on_failure.callback(output.discard)
-            for chunk in view.chunks(self.place.path):
+            for chunk in view.chunks(self.place):
                 output.write(chunk)
             output.begin()
             on_failure.pop_all()

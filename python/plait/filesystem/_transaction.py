@@ -54,7 +54,7 @@ def _check(files: list[Any]) -> None:
         if not file.closed or (file._was_dropped and not file.is_complete):
             raise InvalidError(f"{file.path!r} was not closed, so the transaction saved nothing")
         if file.is_complete and isinstance(file, WriteFile):
-            paths[file.session].append(file.place.path)
+            paths[file.session].append(file.place)
     for session, group in paths.items():
         session._places(group, "file")
 
