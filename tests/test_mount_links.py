@@ -157,15 +157,25 @@ def test_a_link_has_the_append_that_it_races(cluster, container, mount, arden, a
 
 
 @pytest.mark.parametrize("then", ["touch b", "rm a", "echo other > c; mv c a"])
-def test_a_link_catches_up_with_a_writer_that_could_not_know_of_it(mount, arden, then):
-    mine, other = mount(), mount()
-    (mine / "a").write_text("old and long")
-    with opened(mine / "a", os.O_WRONLY) as file:
-        os.link(other / "a", other / "b")
-        os.write(file, b"new")
-        os.getxattr(other, f"user.plait.after.{os.getxattr(mine, 'user.plait.token').decode()}")
-        subprocess.run(["sh", "-ec", then], cwd=other, check=True)
-        assert stored(arden, [mine, other], "b") == [b"new and long"]
+def test_a_link_catches_up_with_a_writer_that_could_not_know_of_it(
+    cluster, container, mount, arden, tmp_path, then
+):
+    other = mount()
+    # A child that began later would close its copy of the descriptor, and so save the write itself.
+    with (
+        subprocess.Popen(["sh", "-e"], cwd=other, stdin=subprocess.PIPE, text=True) as shell,
+        mounted(cluster, "arden", container, tmp_path / "mine", code=mock.ANY) as mine,
+    ):
+        (mine / "a").write_text("old and long")
+        # The close fails if the name has gone, unless the mount has noticed the link in time.
+        closing = contextlib.nullcontext() if then == "touch b" else contextlib.suppress(OSError)
+        with closing, opened(mine / "a", os.O_WRONLY) as file:
+            os.link(other / "a", other / "b")
+            os.write(file, b"new")
+            os.getxattr(other, f"user.plait.after.{os.getxattr(mine, 'user.plait.token').decode()}")
+            shell.communicate(then, PATIENCE)
+            found = stored(arden, [mine, other], "b")
+    assert (shell.returncode, found) == (0, [b"new and long"])
 
 
 @pytest.mark.parametrize(

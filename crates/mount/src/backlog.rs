@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use plait_client::{Attrs, Kind, Path};
 use plait_model::stencil::Stencil;
-use plait_model::{OrderKey, limits};
+use plait_model::{Change, OrderKey, limits};
 use tokio::sync::oneshot;
 
 use crate::errors::Result;
@@ -55,6 +55,16 @@ impl Edit {
     /// Whether the file has bytes from it.
     pub fn fills(&self) -> bool {
         matches!(self, Edit::Truncate(1..)) || self.len() > 0
+    }
+
+    /// The change, if all that it does is to make an empty file.
+    pub fn as_creation(&self) -> Option<Change> {
+        match self {
+            _ if self.fills() => None,
+            Edit::Put(attrs, _) => Some(Change::Put { attrs: attrs.clone(), pieces: Vec::new() }),
+            Edit::Append(_) => Some(Change::Append { pieces: Vec::new() }),
+            _ => None,
+        }
     }
 
     /// Takes in `next` if one operation can have the effect of both, and gives it back if not.

@@ -2,13 +2,19 @@
 //!
 //! They only fetch bytes at views that the mount's session has fixed and already depends on.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use plait_client::{ClientConfig, Options, Session};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 const EXTRA: usize = 3;
+
+/// They serve those connections, and start with the first long read.
+static THREADS: LazyLock<Option<Runtime>> = LazyLock::new(|| {
+    Builder::new_multi_thread().worker_threads(EXTRA).thread_name("plait-streams").enable_all().build().ok()
+});
 
 /// The default has no more connections.
 #[derive(Default)]
@@ -26,7 +32,10 @@ impl Streams {
     /// The session for chunk `number`; `None` for the mount's own. The first call starts opening them.
     pub fn pick(self: &Arc<Self>, number: u64) -> Option<Session> {
         if let Some((config, container, options)) = self.unopened.lock().take() {
-            tokio::spawn(self.clone().open(config, container, options));
+            THREADS
+                .as_ref()
+                .map_or_else(Handle::current, |threads| threads.handle().clone())
+                .spawn(self.clone().open(config, container, options));
         }
         self.sessions.get()?.get(number as usize % (EXTRA + 1)).cloned()
     }

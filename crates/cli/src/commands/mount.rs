@@ -32,8 +32,8 @@ const SIGNALS: [Signal; 6] =
 
 /// What `plait run` exits with if it could not mount, or the command succeeded and saving its output did not.
 const FAILED: u8 = 125;
-/// Enough for the connections of a long read.
-const WORKERS: usize = 6;
+/// Handing a call from one thread to another costs more than its work. Long reads have threads of their own.
+const WORKERS: usize = 1;
 /// How long saving goes on after a signal, which may have been meant for a command that has just ended.
 const GRACE: Duration = Duration::from_secs(2);
 

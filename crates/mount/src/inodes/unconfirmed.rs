@@ -19,6 +19,8 @@ pub struct Unconfirmed {
     announced: Seq,
     /// Any rename that missed one of those up to here is in the session's view.
     met: Seq,
+    /// The site has been asked about the file since it acknowledged those up to here.
+    looked_at: Seq,
     /// Those up to here were followed by an `fsync`, a `close` or an unlock, so others may do with it as they like.
     handed_over: Seq,
     /// The last one that a full site would refuse, and so take back what `stat` showed.
@@ -48,6 +50,7 @@ impl Default for Unconfirmed {
             written: 0,
             announced: 0,
             met: 0,
+            looked_at: 0,
             handed_over: 0,
             filled: 0,
             refused: None,
@@ -69,6 +72,10 @@ impl Unconfirmed {
 
     pub fn announced(&self) -> Seq {
         self.announced
+    }
+
+    pub fn looked_at(&self) -> Seq {
+        self.looked_at
     }
 
     pub fn handed_over(&self) -> Seq {
@@ -156,6 +163,10 @@ impl Unconfirmed {
     /// Whether a rename that the session has not seen may have missed one of its writes.
     pub fn may_miss_a_rename(&self) -> bool {
         self.is_amended && self.refused.is_none() && self.met < self.written
+    }
+
+    pub fn note_look(&mut self, written: Seq) {
+        self.looked_at = written.max(self.looked_at);
     }
 
     pub fn hand_over(&mut self, written: Seq) {

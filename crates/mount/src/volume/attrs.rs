@@ -196,12 +196,8 @@ impl Volume {
         futures::future::try_join_all(changed.iter().map(|path| self.announce(path))).await?;
         if is_queued && !is_write {
             let written = self.state.lock().inodes.get(node.ino)?.writes.written();
-            let ((), announced) = futures::join!(self.acknowledged(written), async {
-                self.stamped(written).await;
-                // The release of a new file's claim announces it.
-                self.settle_claim(node.ino).await;
-                self.announce_file(node.ino).await
-            });
+            // In the same round trip, this leaves nothing to do for a `close` that follows.
+            let announced = self.meet_renames(node.ino, written, self.node_or_last(node.ino)).await.map(drop);
             self.state.lock().inodes.get(node.ino)?.writes.refused().map_or(announced, Err)?;
         }
         Ok(stat)

@@ -110,7 +110,7 @@ impl OpenFile {
     /// Saves the writes so far, and announces them, so that no rename in another mount leaves them behind.
     pub async fn sync(&self) -> Result<()> {
         let written = self.written()?;
-        let announced = self.volume.meet_renames(self.ino, written).await;
+        let announced = self.volume.meet_renames(self.ino, written, self.volume.confirm(self.ino)).await;
         self.check_saved(announced == Ok(true)).await.and(announced)?;
         self.volume.state.lock().inodes.get(self.ino).map(|inode| inode.writes.hand_over(written))
     }

@@ -54,9 +54,10 @@ impl Volume {
         async { task.await.unwrap_or(Err(Errno::EIO)) }
     }
 
-    /// Gives back the claims that look-ups have made at or below `top`, which a change there would wait for.
+    /// Gives back the claims that were made ahead at or below `top`, which a change there would wait for.
     pub(super) fn drop_claims_ahead(&self, top: &Path) {
         self.names.ahead.lock().retain(|path, _| path != top && path.below(top).is_none());
+        self.names.sweeps.end_within(top);
     }
 
     /// Follows a claim of `path`. Fails if its directory, the inode `parent`, was moved or removed before that.
@@ -68,19 +69,28 @@ impl Volume {
         Ok(self.child(parent, name, AccessFlags::X_OK).await?.0)
     }
 
-    /// The sole right at the site to remove `path` from `parent`, and what is there by then.
-    pub(super) async fn reserve(
-        &self,
-        parent: u64,
-        path: &Path,
-        is_dir: bool,
-    ) -> Result<(Claim, Option<Stat>)> {
+    /// The sole right at the site to remove `path`.
+    pub(super) async fn reserve(&self, path: &Path, is_dir: bool) -> Result<Claim> {
         self.drop_claims_ahead(path);
+        self.ask_to_reserve(path, is_dir).await
+    }
+
+    /// It finds out meanwhile what is there.
+    pub(super) async fn ask_to_reserve(&self, path: &Path, is_dir: bool) -> Result<Claim> {
         let claiming = async {
             if is_dir { self.session.reserve_dir(path).await } else { self.session.reserve(path).await }
         };
         self.state.lock().cache.doubt(path);
-        let claim = futures::join!(claiming, self.look(path, |_, _| ())).0.map_err(errno)?;
+        futures::join!(claiming, self.look(path, |_, _| ())).0.map_err(errno)
+    }
+
+    /// What is at `path`, in the inode `parent`, once that is reserved.
+    pub(super) async fn find_reserved(
+        &self,
+        parent: u64,
+        path: &Path,
+        claim: &Claim,
+    ) -> Result<Option<Stat>> {
         if claim.is_news() {
             self.state.lock().cache.doubt(path);
         }
@@ -88,7 +98,7 @@ impl Volume {
             self.check_parent(parent, path, claim.is_news()),
             self.look(path, |_, found| found)
         );
-        checked.and(found).map(|found| (claim, found))
+        checked.and(found)
     }
 
     async fn claim_at_site(&self, path: &Path, creation: Creation) -> plait_client::Result<Claim> {
@@ -177,7 +187,11 @@ impl Volume {
     /// Whether the file is so new that no other mount can have changed it.
     pub(in crate::volume) fn is_unsaved(&self, ino: u64) -> bool {
         let begun = self.state.lock().inodes.get(ino).map_or(0, |inode| inode.writes.begun());
-        self.names.claims.lock().contains_key(&ino) && begun > self.writes.progress().acknowledged
+        self.has_claim(ino) && begun > self.writes.progress().acknowledged
+    }
+
+    pub(in crate::volume) fn has_claim(&self, ino: u64) -> bool {
+        self.names.claims.lock().contains_key(&ino)
     }
 
     /// Ends the claim of a new file, and waits to hear whether it has held.

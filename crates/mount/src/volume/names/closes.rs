@@ -73,7 +73,7 @@ impl Volume {
         Ok(())
     }
 
-    /// Like [`Self::catch_up`], for a call that only reads.
+    /// Like [`Self::catch_up`], but under a lease nothing that another mount has finished can be missing.
     pub(in crate::volume) async fn catch_up_unless_leased(
         &self,
         path: &Path,
@@ -140,7 +140,7 @@ impl Volume {
     /// Likewise for the name that an inode has.
     pub(super) async fn catch_up_inode(&self, ino: u64) -> Result<()> {
         let Some(path) = self.path_of(ino)?.filter(|path| !path.is_root()) else { return Ok(()) };
-        self.catch_up(&path, async {}).await
+        self.catch_up_unless_leased(&path, async {}).await
     }
 
     /// Makes later answers show all that the site has acknowledged, since no panel knows the names in a directory.

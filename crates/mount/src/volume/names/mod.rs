@@ -11,6 +11,7 @@ mod pins;
 mod remove;
 mod rename;
 mod successors;
+mod sweep;
 mod twins;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ pub struct Names {
     claims: Mutex<BTreeMap<u64, claims::Kept>>,
     /// The names that look-ups have claimed for the creates that they expect.
     ahead: Mutex<BTreeMap<Path, (Instant, Creation, Claim)>>,
+    sweeps: sweep::Sweeps,
 }
 
 impl Names {

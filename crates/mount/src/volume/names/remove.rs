@@ -28,9 +28,9 @@ impl Volume {
     }
 
     /// [`Self::reserve`] for something that must be there, and be a directory or not.
-    async fn reserve_existing(&self, parent: u64, path: &Path, is_dir: bool) -> Result<Claim> {
-        let (claim, found) = self.reserve(parent, path, is_dir).await?;
-        let found = found.ok_or(Errno::ENOENT)?;
+    async fn reserve_existing(self: &Arc<Self>, parent: u64, path: &Path, is_dir: bool) -> Result<Claim> {
+        let claim = if is_dir { self.reserve(path, true).await } else { self.reserve_in_sweep(path).await }?;
+        let found = self.find_reserved(parent, path, &claim).await?.ok_or(Errno::ENOENT)?;
         aliases::refuse(&found)?;
         let is_same_kind = found.is_dir() == is_dir;
         ensure(is_same_kind, if is_dir { Errno::ENOTDIR } else { Errno::EISDIR }).map(|()| claim)

@@ -85,8 +85,13 @@ impl Volume {
     }
 
     /// Announces the file's writes, and makes the next look at it show the renames that they came too late for. Any
-    /// other rename finds them. True if the file has been [confirmed](Self::confirm) at a view with all of the former.
-    pub(in crate::volume) async fn meet_renames(&self, ino: u64, written: u64) -> Result<bool> {
+    /// other rename finds them. True if `look` has worked, at a view with all of the former.
+    pub(in crate::volume) async fn meet_renames<T>(
+        &self,
+        ino: u64,
+        written: u64,
+        look: impl Future<Output = Result<T>>,
+    ) -> Result<bool> {
         let meeting = async {
             self.stamped(written).await;
             self.settle_claim(ino).await;
@@ -106,8 +111,12 @@ impl Volume {
             if !self.state.lock().inodes.get(ino).map(is_due)? {
                 return Ok(false);
             }
-            self.path_of(ino)?.inspect(|path| self.state.lock().cache.doubt(path));
-            self.confirm(ino).await.map(|()| true)
+            // Once the site has been asked about these writes, the cache hears of whatever else it comes to know.
+            if self.state.lock().inodes.get(ino)?.writes.looked_at() < written {
+                self.path_of(ino)?.inspect(|path| self.state.lock().cache.doubt(path));
+            }
+            look.await?;
+            self.state.lock().inodes.get(ino).map(|it| it.writes.note_look(written)).map(|()| true)
         };
         let (met, is_confirmed) = futures::join!(meeting, looking);
         let met = met?;

@@ -119,6 +119,10 @@ impl Volume {
     }
 
     pub(in crate::volume) async fn acknowledged(&self, seq: Seq) {
+        let Progress { sent, acknowledged } = self.writes.progress();
+        if acknowledged < seq && seq <= sent {
+            self.session.uncork();
+        }
         self.reach(seq, |progress| progress.acknowledged).await;
     }
 
@@ -206,6 +210,14 @@ impl Volume {
                 }
                 (Witness::Nobody, Edit::Put(Attrs { kind: Kind::Directory, mtime: Some(mtime), .. }, _)) => {
                     session.start_keeping_dir(&path, mtime).await
+                }
+                // A new file's first bytes are likely to follow. At the latest it goes out when its claim ends.
+                (&Witness::File(ino), edit)
+                    if born.is_none()
+                        && self.has_claim(ino)
+                        && let Some(change) = edit.as_creation() =>
+                {
+                    session.start_corked(&path, change).await
                 }
                 (_, edit) => Self::start(session, &sent.target, edit).await,
             };
