@@ -4,6 +4,7 @@
 mod serve;
 
 mod locks;
+mod polling;
 mod reads;
 mod requests;
 mod writes;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use fuser::{InitFlags, KernelConfig, OpenFlags};
 use rustix::fs::OFlags;
 
+use self::polling::Polling;
 use crate::caller::Syscalls;
 use crate::calls::Calls;
 use crate::handles::Handles;
@@ -30,6 +32,7 @@ const IN_BACKGROUND: u16 = 64;
 pub struct Kernel {
     volume: Arc<Volume>,
     calls: Calls,
+    polling: Polling,
     interrupts: Arc<Interrupts>,
     lease: Arc<Lease>,
     retries: Arc<Retries>,
@@ -50,6 +53,7 @@ impl Kernel {
         Self {
             volume,
             calls,
+            polling: Polling::default(),
             interrupts: Arc::default(),
             lease,
             retries: Arc::default(),
@@ -59,6 +63,11 @@ impl Kernel {
             files: Arc::default(),
             dirs: Arc::default(),
         }
+    }
+
+    /// Comes last in a request.
+    fn await_next(&self) {
+        self.volume.device.get().into_iter().for_each(|device| self.polling.await_request(device));
     }
 
     fn configure(&mut self, config: &mut KernelConfig) -> io::Result<()> {
