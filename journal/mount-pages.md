@@ -102,3 +102,18 @@ A first sequential read pays for the pages: 1.0 to 1.2 GB/s against 0.3.0's 1.1 
 machine, with the polling that was then given up, took twice as long as 0.3.0; the cause is not known.
 
 A test that evicts one page between reads then found a read going back, once in six runs: a check that came while pages were being dropped found none listed.
+
+## A second search for pages that cannot tear
+It found none that leaves today's readers working. A `read` checks the attributes once, and then takes pages from the cache without telling the mount. So after an overwrite, a call that
+has copied old bytes and lost its processor is in the same state as a new call at that offset. Any page that the new one can use, it can use too. Nor can the mount wait for such
+calls: threads and children share a descriptor unannounced.
+
+| Idea | Why not |
+| --- | --- |
+| Attributes with no time-out after a change, so that each new `read` announces itself | It tells an old call's own requests apart, but that call can take a page that another has brought in. |
+| Pages only for files that grow | `read` takes the last page before the size, as `sendfile` does, and could show zeros. |
+| A new inode for the new bytes | An open descriptor must then keep old bytes beside newer files, or fail. |
+| `ESTALE` after a change in place, only for files without write permission or with many random reads | Nothing tears, but `cp` of a read-only file makes a growing one, and a guess would fail correct programs now and then. |
+| Passthrough to a local copy | It needs root, and all of an inode's descriptors share one copy. |
+
+None was built. A mount of a snapshot remains the way to local speed.

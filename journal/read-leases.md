@@ -55,6 +55,17 @@ A mount that uses 20 directories all the time takes 30 leases a second, each as 
 the site. A change in a directory that all hold takes one message to each home node and 2,000 confirmations, for at most 2 s, and then nobody holds it. Walking through a directory leases
 only its name, which writers inside do not recall.
 
+## 200 mounts, measured
+`bench/many_mounts.py --mounts 200`, once, with three nodes, a debug build and a load of 110 on 32 cores. Each mount reads one file's size four times a second.
+
+| | 200 mounts | 2,000, in proportion |
+| --- | ---: | ---: |
+| Cores of all nodes: the mounts only watch; they read | 0.19; 0.43 | 1.9; 4.3 |
+| Cores of all mounts, likewise | 0.59; 0.93 | 5.9; 9.3 |
+| An append and its `close`, which recalls every lease | 310, 198, 119 ms | the lease's 2 s at most |
+
+Every mount showed each append at once. Here all of them wait for the same processors, as mounts on separate machines would not.
+
 ## Measured
 `bench/jobs.py --samples 60`, once, with a debug build on 32 cores at a load of 110 to 145. So these seconds are rough. SeaweedFS 4.18 kept two copies.
 
