@@ -4,7 +4,6 @@
 mod serve;
 
 mod locks;
-mod polling;
 mod reads;
 mod requests;
 mod writes;
@@ -16,7 +15,6 @@ use std::time::Duration;
 use fuser::{InitFlags, KernelConfig, OpenFlags};
 use rustix::fs::OFlags;
 
-use self::polling::Polling;
 use crate::caller::Syscalls;
 use crate::calls::Calls;
 use crate::handles::Handles;
@@ -32,7 +30,6 @@ const IN_BACKGROUND: u16 = 64;
 pub struct Kernel {
     volume: Arc<Volume>,
     calls: Calls,
-    polling: Polling,
     interrupts: Arc<Interrupts>,
     lease: Arc<Lease>,
     retries: Arc<Retries>,
@@ -53,7 +50,6 @@ impl Kernel {
         Self {
             volume,
             calls,
-            polling: Polling::default(),
             interrupts: Arc::default(),
             lease,
             retries: Arc::default(),
@@ -63,11 +59,6 @@ impl Kernel {
             files: Arc::default(),
             dirs: Arc::default(),
         }
-    }
-
-    /// Comes last in a request.
-    fn await_next(&self) {
-        self.volume.device.get().into_iter().for_each(|device| self.polling.await_request(device));
     }
 
     fn configure(&mut self, config: &mut KernelConfig) -> io::Result<()> {

@@ -72,7 +72,6 @@ impl Kernel {
                 .map(|(node, keep, _)| (node, Keep { attributes: keep.attributes.max(briefly), ..keep }));
             reply.answer(found, &attrs);
         });
-        self.await_next();
     }
 
     pub(super) fn describe(&self, request: &Request, ino: INodeNo, fh: Option<FileHandle>, reply: ReplyAttr) {

@@ -349,7 +349,6 @@ impl Filesystem for Kernel {
 
         self.files.remove(fh);
         reply.ok();
-        self.await_next();
     }
 
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
@@ -381,7 +380,6 @@ impl Filesystem for Kernel {
     fn releasedir(&self, _: &Request, _: INodeNo, fh: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
         self.dirs.remove(fh);
         reply.ok();
-        self.await_next();
     }
 
     fn fsyncdir(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {

@@ -110,8 +110,7 @@ impl Kernel {
             }
             lease.pass_on(None);
             reply.answer(result, &attrs)
-        });
-        self.await_next();
+        })
     }
 
     /// Serves a request that may wait for longer than the time-out, and that a signal ends.
