@@ -26,7 +26,7 @@ A drop ends only on proof. The first of these will do:
 1. The kernel has forgotten the inode, after a `PRUNE`. This ends nearly all drops.
 2. Every thread that was given the name has since sent another request or has ended, and the kernel's coarse clock has moved on by the time-out since then.
    Names last 50 ms now, and attributes still 0.5 s. This ends a race for one name, which keeps it in use.
-3. The name has been unhashed. A thread without the FUSE device calls `link("/", name)`, whose look-up is answered with an error. So a killed mount can end.
+3. The name has been unhashed. A thread without the FUSE device calls `link("/", name)`, whose look-up is answered with `ENOENT`. So a killed mount can end.
    Where no path leads to the name, as behind `/dev/fd/N`, the notice is still sent.
 4. If only the third can help and a waiting request blocks it for 20 ms, a new epoch begins. Without epochs that request fails with `ESTALE`, which the kernel mostly repeats.
 
@@ -40,6 +40,7 @@ The margin of 0.5 s is left only between an answer and the end of its lease. Tha
 | --- | --- |
 | An epoch for each blocked drop | A program's `getcwd` can fail just after one. Not built. |
 | `ESTALE` as the only last resort | Built first. The caller's second try took the lock again before the unhashing thread woke, so `open` failed, in 2 of 3 runs of one test. |
+| Answering the own call with an error that nothing else gives, as its proof | Built first, since the source that was read unhashes on nearly any error. Linux 7.3 passes it on and keeps the name, which then outlasted a newer listing by up to 16 ms. `test_the_name_of_an_open_file_is_not_behind_a_marker` shows that. |
 | `default_permissions`, so that each walk asks for the directory's attributes and can be held there | The kernel also asks with the lock held, and the request looks the same. Not built. |
 | Sending the notice through a cloned device | The clone keeps the connection alive, so a request that was not read yet would still hang. Not built. |
 | The caller's state from `/proc` | Simplest, but it is not always readable. Not built. |

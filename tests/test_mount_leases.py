@@ -209,6 +209,22 @@ def test_calls_in_a_directory_let_a_name_be_dropped_there(
                 assert not has_name(top / f"{number}/f")
 
 
+@pytest.mark.parametrize("options", [(), ("--read-only",)], ids=["writable", "read-only"])
+def test_the_name_of_an_open_file_is_not_behind_a_marker(mount, arden, options):
+    steps = range(15)
+    arden.put_many({f"{step}/f": b"" for step in steps})
+    top = mount("arden", "--after", arden.token(), *options)
+    for step in steps:
+        with open(file := top / f"{step}/f", "rb"):
+            time.sleep(0.02)
+            assert has_name(file)
+            arden.delete(f"{step}/f")
+            arden.put(f"markers/{step}", b"")
+            while not has_name(top / f"markers/{step}"):
+                has_name(file)
+            assert not has_name(file)
+
+
 @pytest.fixture
 def lockable(cluster, container, arden, tmp_path):
     """A mount with `d/f`, its process, and a function that has the kernel lock `d` for over a second."""

@@ -11,13 +11,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::io::Errno;
 use tokio::sync::oneshot;
 
 use crate::inodes::ROOT;
 use crate::own_calls::OwnCalls;
-
-/// Makes the kernel unhash the name that it has asked about. No other answer is this.
-pub const UNHASHED: fuser::Errno = fuser::Errno::ECANCELED;
 
 pub enum Place {
     /// With what keeps others from mounting there, until the mount itself does.
@@ -80,11 +78,10 @@ impl Root {
         self.calls.run(self.on(path, |path| drop(path.symlink_metadata()))).await;
     }
 
-    /// Has the kernel look a name up with its directory locked. True if the mount has answered with [`UNHASHED`].
+    /// Has the kernel look a name up with its directory locked. True if it has found the name free.
     pub async fn look_up_afresh(&self, path: &plait_client::Path) -> bool {
         // No directory can be linked, so this makes nothing wherever it leads.
-        let link =
-            |path: &Path| rustix::fs::link("/", path).is_err_and(|it| it.raw_os_error() == UNHASHED.code());
+        let link = |path: &Path| matches!(rustix::fs::link("/", path), Err(Errno::XDEV | Errno::ROFS));
         self.calls.run_internal(None, self.on(path, link)).await.flatten() == Some(true)
     }
 

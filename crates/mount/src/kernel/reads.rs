@@ -7,7 +7,6 @@ use rustix::fs::OFlags;
 use tokio::sync::OwnedMutexGuard;
 
 use super::{Kernel, open_flags};
-use crate::place::UNHASHED;
 use crate::replies::Answer;
 use crate::volume::{Keep, Node, OpenDir};
 
@@ -22,8 +21,9 @@ impl Kernel {
 
     pub(super) fn look_up(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         if self.volume.is_internal(request.pid()) {
-            return match self.volume.is_unhashing(parent.0, name) {
-                true => reply.error(UNHASHED),
+            return match self.volume.denies(parent.0, name) {
+                // Linux 7.3 keeps the name after any other error.
+                true => reply.error(Errno::ENOENT),
                 false => self.answer_internal(self.volume.known_child(parent.0, name), true, reply),
             };
         }

@@ -5,6 +5,8 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
@@ -22,9 +24,8 @@ const BLOCKED_AFTER: Duration = Duration::from_millis(20);
 
 /// The names under way, and what tells them of a new epoch.
 #[derive(Default)]
-pub struct Unhashing(Mutex<Vec<Entry>>, Notify);
+pub struct Unhashing(Mutex<Vec<Arc<Entry>>>, Notify);
 
-#[derive(Clone, PartialEq)]
 struct Entry {
     dir: u64,
     path: Path,
@@ -32,14 +33,16 @@ struct Entry {
     required_since: Option<Instant>,
     /// A listing that is taken in late gives its names the new epoch.
     ends_with_epoch: bool,
+    /// An own call has reached it. Its path may also lead to another directory.
+    is_denied: AtomicBool,
 }
 
-struct Listed<'a>(&'a Unhashing, Entry);
+struct Listed<'a>(&'a Unhashing, Arc<Entry>);
 
 impl Drop for Listed<'_> {
     fn drop(&mut self) {
         let all = &mut *self.0.0.lock();
-        _ = all.iter().position(|it| *it == self.1).map(|at| all.swap_remove(at));
+        _ = all.iter().position(|it| Arc::ptr_eq(it, &self.1)).map(|at| all.swap_remove(at));
     }
 }
 
@@ -53,12 +56,21 @@ impl Volume {
         self.state.lock().cache.outdate(path);
         let (dir, required_since) = (name.parent, is_required.then(Instant::now));
         let (ends_with_epoch, new_epoch) = (!name.name.await_listing(), leases.unhashing.1.notified());
-        let listed =
-            Listed(&leases.unhashing, Entry { dir, path: path.clone(), required_since, ends_with_epoch });
+        let listed = Listed(
+            &leases.unhashing,
+            Arc::new(Entry {
+                dir,
+                path: path.clone(),
+                required_since,
+                ends_with_epoch,
+                is_denied: false.into(),
+            }),
+        );
         leases.unhashing.0.lock().push(listed.1.clone());
         let with_lock = async {
             if let Some(root) = self.root.get()
                 && root.look_up_afresh(path).await
+                && listed.1.is_denied.load(Relaxed)
             {
                 return true;
             } else if is_required {
@@ -85,16 +97,19 @@ impl Volume {
         Err(Errno::ESTALE)
     }
 
-    pub fn is_unhashing(&self, parent: u64, name: &OsStr) -> bool {
-        let is_it = |it: &Entry| (it.dir, split(&it.path).1) == (parent, name.as_bytes());
-        self.leases.as_ref().is_some_and(|leases| leases.unhashing.0.lock().iter().any(is_it))
+    /// Whether an own call is to be told that the name is missing.
+    pub fn denies(&self, parent: u64, name: &OsStr) -> bool {
+        let Some(all) = self.leases.as_ref().map(|leases| leases.unhashing.0.lock()) else { return false };
+        let entries = all.iter().filter(|it| (it.dir, split(&it.path).1) == (parent, name.as_bytes()));
+        entries.inspect(|it| it.is_denied.store(true, Relaxed)).count() > 0
     }
 
     /// Like [`Self::drop_older`], for a request that may hold the locks of some directories. False if it must give way.
     pub async fn drop_older_holding(&self, is_held: impl Fn(u64) -> bool) -> bool {
         let Some(leases) = &self.leases else { return true };
-        let is_blocked =
-            |it: &&Entry| is_held(it.dir) && it.required_since.is_some_and(|it| it.elapsed() > BLOCKED_AFTER);
+        let is_blocked = |it: &&Arc<Entry>| {
+            is_held(it.dir) && it.required_since.is_some_and(|it| it.elapsed() > BLOCKED_AFTER)
+        };
         let begin_epoch = || self.kernel.get().is_some_and(|kernel| kernel.inc_epoch().is_ok());
         let blocks = async {
             loop {
