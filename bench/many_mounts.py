@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Times a change in a directory on which many mounts hold read leases, and counts what their leases cost the nodes.
+"""Times a change in a directory on which many mounts hold read leases, and what those cost the nodes.
 
-Each mount is a process, in which one thread reads a file's size four times a second. After each change, every mount must
-show the new size at once. journal/read-leases.md has figures.
+Each mount is a process, in which one thread reads a file's size four times a second. After each change,
+every mount must show the new size at once. journal/read-leases.md has figures.
 """
 
 import argparse
