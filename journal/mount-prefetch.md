@@ -14,7 +14,7 @@ The times are medians of one request, from one run each of a debug build at a lo
 Fetched bytes are at most four files for each that was opened, and begin at the third. The session comes to depend on what was fetched, as it did on the listing that named it.
 
 ## Polling the device
-Four threads wait for requests, and the kernel wakes one for each. POLLING has one thread poll for 200 µs while the others keep away, and stops when it is preempted.
+Four threads wait for requests, and the kernel wakes one for each. `8f251084` has one thread poll for 200 µs while the others keep away, and stops when it is preempted.
 
 | At a load of 90 to 130 | Without | With |
 | --- | ---: | ---: |
