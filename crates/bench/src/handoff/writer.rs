@@ -25,6 +25,15 @@ const INPUT_AGE: Duration = Duration::from_secs(1);
 /// A write, or a put and its rename.
 type Sent = Either<Pending, BoxFuture<'static, plait_client::Result<()>>>;
 
+/// Polls `write` once, and leaves the rest to a task of its own.
+async fn begin(mut write: BoxFuture<'static, plait_client::Result<()>>) -> Sent {
+    // A poll that has used up its task's budget would not take its place in any order.
+    Either::Right(match poll!(tokio::task::unconstrained(&mut write)) {
+        Poll::Ready(result) => std::future::ready(result).boxed(),
+        Poll::Pending => tokio::spawn(write).map(|ended| ended.expect("a write does not panic")).boxed(),
+    })
+}
+
 pub struct Writer {
     run: Arc<Run>,
     number: u32,
@@ -32,6 +41,8 @@ pub struct Writer {
     rate: Option<f64>,
     /// Shared with the other writers of this thread.
     tally: Arc<Mutex<Tally>>,
+    /// The appends to its newest file take turns at this, while they wait for that file's rename.
+    newest: Arc<tokio::sync::Mutex<()>>,
     pub sent: u32,
     /// When each write was acknowledged.
     pub acks: Vec<Stamp>,
@@ -42,7 +53,7 @@ impl Writer {
         let load = &run.plan.load;
         let rate = run.plan.rate_of(number);
         let acks = Vec::with_capacity(rate.map_or(0, |rate| (rate * f64::from(load.seconds)) as usize + 1));
-        Self { run, number, rate, tally, sent: 0, acks }
+        Self { run, number, rate, tally, newest: Arc::default(), sent: 0, acks }
     }
 
     pub fn id(&self, seq: u32) -> WriteId {
@@ -108,22 +119,25 @@ impl Writer {
             Action::AppendOwn | Action::AppendShared => Write::Append,
         };
         self.sent += 1;
-        if !(self.run.plan.load.workflow && action == Action::Create) {
+        if !self.run.plan.load.workflow || action == Action::AppendShared {
             return session.start(path, write, workload.record(id)).await.map(Either::Left);
+        } else if action == Action::AppendOwn {
+            let (session, file, data) = (session.clone(), self.newest.clone(), workload.record(id));
+            let append = async move {
+                let turn = file.lock().await;
+                let queued = session.start(path, write, data).await?;
+                drop(turn);
+                queued.await
+            };
+            return Ok(begin(append.boxed()).await);
         } else if self.number.is_multiple_of(10) {
             self.read_input(session).await?;
         }
         let (session, temporary) = (session.clone(), format!("{path}{TEMPORARY}"));
         let put = session.start(&temporary, write, workload.record(id)).await?;
-        let mut commit =
-            async move { futures::try_join!(put, session.mv(temporary, path)).map(drop) }.boxed();
+        self.newest = Arc::default();
         // From its first poll, the rename keeps the writer's appends to the file behind it.
-        Ok(Either::Right(match poll!(&mut commit) {
-            Poll::Ready(result) => std::future::ready(result).boxed(),
-            Poll::Pending => {
-                tokio::spawn(commit).map(|ended| ended.expect("a rename does not panic")).boxed()
-            }
-        }))
+        Ok(begin(async move { futures::try_join!(put, session.mv(temporary, path)).map(drop) }.boxed()).await)
     }
 
     /// Reads a recent file of a writer at the next site, so that the following writes depend on it if it has come.
