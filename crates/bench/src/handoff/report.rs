@@ -106,7 +106,8 @@ impl Report {
             visible_gap_ms: longest_gap(visible),
             backlog_grows: tally.unsent > 0
                 || grows(ack, load.seconds, 5.0)
-                || grows(visible, load.seconds, 50.0),
+                || grows(visible, load.seconds, 50.0)
+                || piles_up(visible, load.seconds as usize),
             drain_s: rounded(tally.drain.as_secs_f64()),
             acked: tally.acked,
             unsent: tally.unsent,
@@ -192,6 +193,21 @@ fn grows(waits: &Waits, seconds: u32, slack_ms: f64) -> bool {
         sum.ms(0.5)
     };
     median(seconds as usize - quarter) > 1.5 * median(quarter) + slack_ms
+}
+
+/// Whether more writes still waited at the end than in the second quarter, by half and a quarter of a second's writes.
+/// Their waits alone can hide that, since the last of them end sooner once the load has stopped.
+fn piles_up(waits: &Waits, seconds: usize) -> bool {
+    const STEPS: u32 = 100;
+    let waiting_at = |time: usize| -> f64 {
+        let share = |(second, Second { waits, .. }): (usize, &Second)| {
+            let age_ms = 1000.0 * (time - second) as f64 - 500.0;
+            let still_waits = |&step: &u32| waits.ms((f64::from(step) + 0.5) / f64::from(STEPS)) > age_ms;
+            (0..STEPS).filter(still_waits).count() as f64 / f64::from(STEPS)
+        };
+        waits.seconds.iter().take(time).enumerate().map(share).sum()
+    };
+    waiting_at(seconds) > 1.5 * waiting_at((3 * seconds).div_ceil(8)) + 0.25
 }
 
 fn timeline(ack: &Waits, visible: &Waits) -> Vec<Moment> {
@@ -287,6 +303,20 @@ mod tests {
             Outcome { plan: Plan { run: "r".into(), load, sites }, parts: vec![0], processes: 1, tally },
             None,
         )
+    }
+
+    #[test]
+    fn a_backlog_grows_even_if_it_drains_quickly_after_the_load() {
+        let waits = |seconds: [f64; 8]| {
+            let mut waits = Waits::default();
+            for (second, wait) in (0..).zip(seconds) {
+                waits.record(Duration::from_secs(second), Duration::from_secs_f64(wait), Duration::ZERO);
+            }
+            waits
+        };
+        let overload = waits([0.6, 2.0, 4.0, 5.5, 5.0, 4.5, 4.0, 3.5]);
+        assert!(!grows(&overload, 8, 50.0) && piles_up(&overload, 8));
+        assert!(!piles_up(&waits([0.9; 8]), 8) && !piles_up(&waits([2.0; 8]), 8));
     }
 
     #[test]

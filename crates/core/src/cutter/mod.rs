@@ -228,7 +228,7 @@ impl Cutter {
                     let bar = Some(cx.floor().pledge.bar.clone());
                     let (change, elsewhere) = (cut.clone(), Some(self.heard.proposed.clone()));
                     let (name, forsaken, hollow) = (*name, self.forsaken.cut(), self.hollow);
-                    let seen = Some(self.sightings.seen.clone());
+                    let seen = Some(self.sightings.seen(&self.catch_up.goal));
                     tell(
                         cx,
                         ToVoter::Propose { name, base: None, change, elsewhere, bar, forsaken, seen, hollow },
@@ -474,8 +474,10 @@ impl Cutter {
         let heartbeat_due = cx.now() >= self.polled + cx.pace().heartbeat;
         let due =
             heartbeat_due || self.wanted || (self.tickets.want_round() && self.catch_up.waiting.is_none());
+        // A silent node's lanes stand still until a poll tells others to take them over.
+        let is_urgent = self.roster.last_silence > self.announced_step && crate::ship::exp("poll");
         match self.phase {
-            Phase::Idle if due && self.schedule.allows(cx, &self.base) => self.begin(cx),
+            Phase::Idle if is_urgent || (due && self.schedule.allows(cx, &self.base)) => self.begin(cx),
             Phase::Polling | Phase::Storing(_) if heartbeat_due => self.poll(cx),
             _ => {}
         }
@@ -506,7 +508,7 @@ impl Cutter {
         let (waiting, admitting) = (self.catch_up.waiting.is_some(), self.tickets.are_admitting());
         let is_unheard = |&node: &NodeId| self.roster.presence(node) != Presence::Up;
         let poll = Poll {
-            seen: self.sightings.seen.clone(),
+            seen: self.sightings.seen(&self.catch_up.goal),
             round: self.round,
             quorate: self.quorate,
             precedence: self.precedence,
@@ -603,7 +605,8 @@ impl Cutter {
             .filter(|bar| base.is_none() || self.tickets.are_admitting() || !self.base.covers(bar))
             .cloned();
         let (forsaken, hollow) = (self.forsaken.cut().filter(|_| base.is_none()), self.hollow);
-        let seen = self.progressed.then(|| self.sightings.seen.clone()).filter(|it| !it.is_empty());
+        let seen =
+            self.progressed.then(|| self.sightings.seen(&self.catch_up.goal)).filter(|it| !it.is_empty());
         self.spread(
             cx,
             &ToVoter::Propose { name: round, base, change, elsewhere, bar, forsaken, seen, hollow },

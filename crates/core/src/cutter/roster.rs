@@ -38,6 +38,8 @@ pub struct Roster {
     pub step: u64,
     /// The last step that listed a new process.
     pub last_start: u64,
+    /// The last that listed a node as no longer up.
+    pub last_silence: u64,
 }
 
 impl Roster {
@@ -45,7 +47,8 @@ impl Roster {
     pub fn new(cx: &Context, silent: Option<NodeId>) -> Self {
         let listings =
             cx.directory().listings().iter().map(|(&node, listing)| (node, (1, listing.clone()))).collect();
-        let mut roster = Self { attendees: BTreeMap::new(), listings, step: 1, last_start: 1 };
+        let mut roster =
+            Self { attendees: BTreeMap::new(), listings, step: 1, last_start: 1, last_silence: 0 };
         roster.review(cx);
         if let Some(node) = silent.filter(|&node| node != cx.me() && roster.attendees.contains_key(&node)) {
             roster.set_presence(node, Presence::Down);
@@ -66,6 +69,9 @@ impl Roster {
             self.step += 1;
             if self.listing(node).is_none_or(|old| old.card.incarnation != listing.card.incarnation) {
                 self.last_start = self.step;
+            }
+            if self.presence(node) == Presence::Up && listing.presence != Presence::Up {
+                self.last_silence = self.step;
             }
             self.listings.insert(node, (self.step, listing));
         }

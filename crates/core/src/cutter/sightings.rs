@@ -9,7 +9,7 @@ use plait_protocol::wire::round::Offer;
 use crate::state::context::Context;
 
 pub struct Sightings {
-    pub seen: Seen,
+    seen: Seen,
     /// That covers this cut.
     through: Arc<Cut>,
 }
@@ -17,6 +17,11 @@ pub struct Sightings {
 impl Sightings {
     pub fn new(cx: &Context) -> Self {
         Self { seen: cx.floor().seen.clone(), through: cx.cuts().known.clone() }
+    }
+
+    /// Nothing is known while the site lacks a part of what it has `published`, since its sessions may have seen that.
+    pub fn seen(&self, published: &Cut) -> Seen {
+        if published.is_within(|lane| self.through.upto(lane)) { self.seen.clone() } else { Seen::default() }
     }
 
     /// The `offers` have taken `base` to `cut`. What the base has from elsewhere, as from another site, comes without times.

@@ -19,6 +19,7 @@ use crate::index::feeder::Feeder;
 use crate::index::scanner::Scanner;
 use crate::index::scout::Scout;
 use crate::ship::detour::KEPT_FOR;
+use crate::ship::growth::Growth;
 use crate::ship::intake::Intake;
 use crate::ship::puller::{Progress, Puller};
 use crate::ship::shipper::Head;
@@ -45,6 +46,10 @@ pub struct Keeper {
     unpublished: Unpublished,
     /// How many of the topology's losses the tracker has been told of.
     losses: usize,
+    /// When another keeper last took the lane further than this one had it.
+    outrun_at: Now,
+    /// Since when the lane has fallen to another node.
+    replaced_at: Option<Now>,
 }
 
 /// Such a chunk has the time of the truncation, a retention window before it was written.
@@ -68,6 +73,8 @@ impl Keeper {
             recent: VecDeque::new(),
             unpublished: Unpublished::default(),
             losses: 0,
+            outrun_at: Now::ZERO,
+            replaced_at: None,
         }
     }
 
@@ -168,7 +175,8 @@ impl Keeper {
             self.tracker.skip_to(passed, &cx.cuts().known);
             self.recent.clear();
             if outrun && let Some(puller) = &mut self.puller {
-                puller.stop(cx);
+                puller.outrun(cx, passed);
+                self.outrun_at = cx.now();
             }
         }
         if is_remote {
@@ -180,6 +188,17 @@ impl Keeper {
             *at + RECENT_AGE < cx.now() || batch.header.end() + RECENT_BYTES < self.sealer.sealed
         };
         while self.recent.pop_front_if(stale).is_some() {}
+    }
+
+    /// Whether it goes on, though the lane may have fallen to another node. That one's connections to the author
+    /// need handshakes and time to speed up, in which the lane would stand still.
+    fn hands_over(&mut self, cx: &Context) -> bool {
+        let is_replaced = cx.keeper_of(self.lane) != Some(cx.me());
+        self.replaced_at = is_replaced.then(|| self.replaced_at.unwrap_or(cx.now()));
+        self.replaced_at.is_some_and(|at| self.outrun_at + KEPT_FOR < at && cx.now() < at + KEPT_FOR)
+            && self.is_live(cx)
+            && !cx.disk().is_full()
+            && crate::ship::exp("overlap")
     }
 
     /// Only the node that the lane falls to asks, so that requests do not go round.
@@ -234,6 +253,7 @@ pub struct Keepers {
     asked: BTreeMap<LaneId, Now>,
     pub outbound: Outbound,
     pub courier: Courier,
+    growth: Growth,
     revision: u64,
     review: Every,
 }
@@ -323,13 +343,16 @@ impl Keepers {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        self.growth.tick(cx);
         if self.revision != cx.directory().revision || self.review.due(cx.now(), ms(1000)) {
             self.revision = cx.directory().revision;
             self.reassign(cx);
             self.outbound.choose_couriers(cx);
         }
         for keeper in self.lanes.values_mut() {
-            let is_urgent = !cx.floor().is_readable() || keeper.lane.author().site == cx.me().site;
+            let is_urgent = (self.growth.is_site_idle && crate::ship::exp("idle"))
+                || !cx.floor().is_readable()
+                || keeper.lane.author().site == cx.me().site;
             let mut backlog = keeper.intake.tick(cx.now(), cx.pressure().site(cx.now()), is_urgent);
             // The holders that expect more of the lane would get it from this keeper.
             let has_it = |(node, held): (NodeId, &Ranges), offset| {
@@ -363,8 +386,8 @@ impl Keepers {
                     || cx.directory().is_on_offer(lane, upto)
                     || cx.topology().lost_at(lane, upto).is_some())
         };
-        self.lanes.retain(|&lane, keeper| match &mut keeper.puller {
-            Some(puller) if !is_due(cx, lane) => {
+        self.lanes.retain(|&lane, keeper| match (keeper.hands_over(cx), &mut keeper.puller) {
+            (false, Some(puller)) if !is_due(cx, lane) => {
                 puller.stop(cx);
                 false
             }
@@ -373,7 +396,8 @@ impl Keepers {
         let lost = cx.topology().lost.iter().map(|lost| lost.lane);
         for lane in cx.directory().lanes().chain(known.lanes.keys().copied()).chain(lost) {
             if !self.lanes.contains_key(&lane) && is_due(cx, lane) {
-                self.lanes.insert(lane, Keeper::new(lane, Some(Puller::new(lane))));
+                let keeper = self.lanes.entry(lane).or_insert(Keeper::new(lane, Some(Puller::new(lane))));
+                keeper.intake.expect(cx.now(), self.growth.of(lane));
             }
         }
     }

@@ -9,7 +9,7 @@ use plait_protocol::{Now, ms};
 use crate::state::context::Context;
 use crate::state::pace::Every;
 
-const ASK_EVERY: Duration = ms(500);
+pub const ASK_EVERY: Duration = ms(500);
 /// A neighbour keeps a lane for this long after it was last asked to.
 pub const KEPT_FOR: Duration = ms(2000);
 /// The next neighbour is tried when one has not become the source in this time.

@@ -23,6 +23,9 @@ const PEAK_LASTS: f64 = 2.0;
 /// A run is overdue this long after its confirmation could have come.
 const OVERDUE: Duration = ms(200);
 
+/// A connection of small packets reaches a fast lane's rate, and makes up for its slow start, in this time.
+const WARM_UP: Duration = ms(4000);
+
 pub const MOST_STRIPES: usize = 8;
 /// A stream that queues gains a connection if each that it has brings this many bytes a second, and the
 /// last one gained raised its rate by this factor. Otherwise the link itself is taken to be the limit.
@@ -67,11 +70,21 @@ pub struct Flight {
     pub rate: f64,
     pub peak: f64,
     confirmed_at: Now,
+    /// The rate that it began with, and until when it may take to reach that.
+    inherited: (f64, Now),
     /// Bytes that were overdue at the last confirmation.
     pub overdue: u64,
 }
 
 impl Flight {
+    /// Its window is open for `rate` bytes a second, which another stream has shown the link to carry.
+    pub fn new(now: Now, rate: f64) -> Self {
+        let mut flight =
+            Self { rate, peak: rate, confirmed_at: now, inherited: (rate, now + WARM_UP), ..Self::default() };
+        flight.stripes[0].confirmed = Meter::starting_at(rate, now);
+        flight
+    }
+
     /// Notes a run, and says which connection takes it: the one that will be through its load first.
     pub fn send(&mut self, now: Now, range: Range<Offset>) -> usize {
         let least = 1.0 + NEW_SHARE * self.rate;
@@ -101,11 +114,25 @@ impl Flight {
         self.peak = self.rate.max(self.peak / (1.0 + elapsed.as_secs_f64() / PEAK_LASTS));
         let overdue = self.runs.iter().take_while(|run| now > run.at + link.round_trip() + OVERDUE);
         self.overdue = overdue.map(|run| run.range.end - run.range.start).sum();
-        if self.overdue > 0 {
+        if self.lateness(now) > 0 {
             link.note_queue(now);
         }
         self.restripe(now, link);
         longest
+    }
+
+    fn is_warming_up(&self, now: Now) -> bool {
+        self.inherited.0 > FAST_STRIPE / 2.0 && now < self.inherited.1 && super::exp("warm")
+    }
+
+    /// The overdue bytes that point to a full link. TCP's slow start is no reason to ration a link or to move writers.
+    pub fn lateness(&self, now: Now) -> u64 {
+        if self.is_warming_up(now) { 0 } else { self.overdue }
+    }
+
+    /// The bytes a second that the link is known to take of it.
+    pub fn carried(&self, now: Now) -> f64 {
+        if self.is_warming_up(now) { self.rate.max(self.inherited.0) } else { self.rate }
     }
 
     fn restripe(&mut self, now: Now, link: &Link) {

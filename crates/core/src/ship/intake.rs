@@ -50,6 +50,8 @@ const WARY: Search = Search { seed: 1e6, most_gain: 1.2 };
 /// While readers wait for the lane. It goes by the limits for the author's own rate.
 const EAGER: Search = Search { most_gain: BOLD.most_gain, ..WARY };
 const WARY_FOR: Duration = ms(5000);
+/// By then a new keeper has measured the lane itself.
+const EXPECTED_FOR: Duration = ms(3000);
 /// The bytes a second that pass whatever the waits.
 const TRICKLE: f64 = 100e3;
 /// A node that is late to its tick is busy. It makes up only for what the author has written meanwhile, up to the second.
@@ -77,6 +79,8 @@ pub struct Intake {
     growing: Meter,
     /// In bytes a second.
     growth: f64,
+    /// The least that it and `taken` count as, and until when.
+    expected: (f64, Now),
     taking: Meter,
     /// In bytes a second.
     taken: f64,
@@ -93,6 +97,15 @@ pub struct Intake {
 impl Intake {
     pub fn new(lane: LaneId) -> Self {
         Self { is_bulk: lane.is_bulk(), ..Self::default() }
+    }
+
+    /// The site has been taking in so many bytes a second of the lane, through another keeper.
+    pub fn expect(&mut self, now: Now, growth: f64) {
+        self.expected = (growth, now + EXPECTED_FOR);
+    }
+
+    fn expected(&self, now: Now) -> f64 {
+        if now < self.expected.1 && super::exp("expect") { self.expected.0 } else { 0.0 }
     }
 
     fn due_gain(&self, now: Now, index: Duration) -> f64 {
@@ -120,7 +133,8 @@ impl Intake {
             self.wary_until = if self.is_bulk { self.wary_until } else { now + WARY_FOR };
         }
         self.growing.count(head.saturating_sub(self.head.1));
-        (self.head.1, self.growth) = (head.max(self.head.1), self.growing.per_second(now));
+        (self.head.1, self.growth) =
+            (head.max(self.head.1), self.growing.per_second(now).max(self.expected(now)));
     }
 
     /// Another keeper may have sealed some of what waits.
@@ -146,10 +160,11 @@ impl Intake {
         self.take(now, if is_last { self.waiting.len() } else { 0 })
     }
 
-    /// What the rate allows since the last tick. `is_urgent` if the site's own sessions wait for the lane.
+    /// What the rate allows since the last tick. `is_urgent` if the site's own sessions wait for the lane, or none of them writes.
     pub fn tick(&mut self, now: Now, index: Duration, is_urgent: bool) -> Vec<Batch> {
         let step = now - std::mem::replace(&mut self.ticked, now);
-        (self.growth, self.taken) = (self.growing.per_second(now), self.taking.per_second(now));
+        self.growth = self.growing.per_second(now).max(self.expected(now));
+        self.taken = self.taking.per_second(now).max(self.expected(now));
         let (gain, due_gain) = (SPARE.gain(self.sealing.wait(now), index), self.due_gain(now, index));
         if gain < 1.0 {
             self.wary_until = now + WARY_FOR;
@@ -162,8 +177,25 @@ impl Intake {
         let urgent = if is_urgent { found(EAGER, due_gain) } else { 0.0 };
         let due = due_gain.min(CATCHING_UP) * self.growth;
         let paced = spare.max(urgent).max(due).max(TRICKLE / weight) * step.min(LONGEST_STEP.0).as_secs_f64();
-        let least = if due_gain > 0.0 { GAINING * self.growth } else { 0.0 };
+        let least = if due_gain > 0.0 {
+            GAINING * self.growth
+        } else if !super::exp("starve") {
+            self.growth
+        } else {
+            0.0
+        };
         self.debt -= paced.max(least * step.min(LONGEST_STEP.1).as_secs_f64());
+        if !super::exp("quiet") && now.as_millis() % 500 < 25 {
+            eprintln!(
+                "INTAKE {now:.1?} bulk {} lag {:.1} growth {:.1} taken {:.1} seal {:.0?} index {index:.0?} gain {gain:.1} {due_gain:.1} urgent {is_urgent}",
+                self.is_bulk,
+                (self.head.1 as f64 - self.waiting.front().map_or(self.head.1, |b| b.header.start) as f64)
+                    / 1e6,
+                self.growth / 1e6,
+                self.taken / 1e6,
+                self.sealing.wait(now)
+            );
+        }
         let affordable = |batch: &&Batch| {
             let affordable = self.debt < 0.0;
             if affordable {

@@ -8,7 +8,7 @@ use plait_model::{LaneId, NodeId, Offset};
 use plait_protocol::wire::peer::{Message, Pull, RequestId, range_of};
 use plait_protocol::{Now, ms};
 
-use super::detour::Detour;
+use super::detour::{ASK_EVERY, Detour};
 use crate::state::context::Context;
 use crate::state::pace::{Every, backoff};
 
@@ -27,6 +27,8 @@ struct Source {
     node: NodeId,
     stream: RequestId,
     credit: Offset,
+    /// Where its furthest run ends, or where it began. Another keeper may take the lane beyond that.
+    reached: Option<Offset>,
     renewed: Now,
     /// Bytes that have come since then.
     unconfirmed: u64,
@@ -63,6 +65,9 @@ pub struct Puller {
     /// The author fell silent, and has not answered a probe since.
     avoids_author: bool,
     detour: Option<Detour>,
+    /// The last neighbour that had the lane straight from its author.
+    predecessor: Option<NodeId>,
+    detaining: Every,
 }
 
 /// How far the consumer has got, which bounds what may be on its way.
@@ -115,6 +120,8 @@ impl Puller {
             probe,
             avoids_author: false,
             detour: None,
+            predecessor: None,
+            detaining: Every::default(),
         }
     }
 
@@ -147,6 +154,23 @@ impl Puller {
         }
     }
 
+    /// Another keeper has taken the lane to `passed`. A stream from the author that is not far behind goes on, since a
+    /// new connection needs the load to speed up. That keeper is asked to stay meanwhile.
+    pub fn outrun(&mut self, cx: &mut Context, passed: Offset) {
+        let reached = self.source.as_ref().and_then(|source| source.reached);
+        if !self.is_direct()
+            || reached.is_none_or(|reached| passed > reached + MOST_WINDOW / 2)
+            || !super::exp("overlap")
+        {
+            self.stop(cx);
+        } else if let Some(keeper) = self.predecessor
+            && cx.keeper_of(self.lane) == Some(cx.me())
+            && self.detaining.due(cx.now(), ASK_EVERY)
+        {
+            cx.send(keeper, Message::Keep(self.lane));
+        }
+    }
+
     fn start(&mut self, cx: &mut Context, node: NodeId) {
         self.stop(cx);
         let (stream, was_up) = (cx.next_id(), cx.directory().is_up(node));
@@ -158,6 +182,7 @@ impl Puller {
             unconfirmed,
             early,
             renewed,
+            reached: None,
             asked: None,
             vouched,
             probing,
@@ -195,6 +220,7 @@ impl Puller {
         self.received[0] += bytes;
         if let Some(source) = self.heard(stream) {
             source.unconfirmed += bytes;
+            source.reached = source.reached.max(batches.last().map(|batch| batch.header.end()));
             if !source.has_brought(after, next) {
                 // A message was lost.
                 let node = source.node;
@@ -225,12 +251,15 @@ impl Puller {
         next: Offset,
     ) {
         self.avoids_author &= from != self.lane.author();
+        let near =
+            self.source.as_ref().map(|it| it.node).filter(|it| it.site == cx.me().site && *it != cx.me());
         self.detour.take_if(|detour| detour.holder == from);
         match self.heard(stream).map(|source| source.has_brought(at, next)) {
             Some(false) => self.start(cx, from),
             Some(_) if !live => self.give_up_on_source(cx),
             Some(_) => self.timeouts = 0,
             None if live && self.probe.is_some() && from == self.lane.author() && !self.is_direct() => {
+                self.predecessor = near;
                 self.start(cx, from)
             }
             None => self.source.iter_mut().filter(|it| it.node == from).for_each(|it| it.vouched = cx.now()),
@@ -289,18 +318,12 @@ impl Puller {
             (source.credit, source.renewed) = (upto, cx.now().max(Duration::from_nanos(1)));
             source.asked.get_or_insert(cx.now());
             source.unconfirmed = 0;
+            // Confirming a run that is still on its way would shorten the round trip that its sender measures.
+            let from = progress.next.min(*source.reached.get_or_insert(progress.next));
             let (early, awaited) = (source.early.keys().copied().collect(), cx.wan().is_awaited(lane));
             cx.send(
                 source.node,
-                Message::Pull(Pull {
-                    stream: source.stream,
-                    lane,
-                    from: progress.next,
-                    upto,
-                    early,
-                    awaited,
-                    repairs,
-                }),
+                Message::Pull(Pull { stream: source.stream, lane, from, upto, early, awaited, repairs }),
             );
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use plait_model::batch::Batch;
 use plait_model::disk::{Job, JobId};
-use plait_model::{LaneId, NodeId, Offset};
+use plait_model::{LaneId, NodeId, Offset, SiteId};
 use plait_protocol::wire::peer::{Channel, Message, Pull, RUN_BYTES, RequestId, Run, range_of};
 use plait_protocol::wire::wan::Class;
 use plait_protocol::{Now, ms};
@@ -127,13 +127,13 @@ impl Stream {
             let run = rate.reduce(f64::min).map_or(RUN_BYTES, |rate| (rate * RUN_TIME) as usize);
             return Some(run.clamp(LEAST_RUN, RUN_BYTES));
         }
-        if blocked_until.is_none() && flight.overdue == 0 {
+        if blocked_until.is_none() && flight.lateness(now) == 0 {
             // All that this stream has sent is on time, so the window is only opening.
             return None;
         }
         let need = &mut link.needs[class as usize];
         need.rationed += unsent.min(room);
-        need.late += if room == 0 && flight.overdue > 0 { unsent } else { 0 };
+        need.late += if room == 0 && flight.lateness(now) > 0 { unsent } else { 0 };
         need.backlog += if is_own { available - self.at } else { 0 };
         if let Some(at) = blocked_until {
             cx.wake_at(at);
@@ -184,12 +184,12 @@ impl Stream {
         self.send_what_it_may(cx, keeper, available);
         self.time_unsent(cx);
         if let Some(flight) = &self.flight {
-            let (class, is_own) = (self.class(cx), self.lane.author() == cx.me());
+            let (class, now, is_own) = (self.class(cx), cx.now(), self.lane.author() == cx.me());
             let need = &mut cx.wan_mut().link(self.to.site).needs[class as usize];
-            need.late += flight.overdue;
+            need.late += flight.lateness(now);
             if is_own {
-                need.backlog += flight.overdue;
-                need.taken += flight.rate as u64;
+                need.backlog += flight.lateness(now);
+                need.taken += flight.carried(now) as u64;
             }
         }
         // A keeper can serve only a stream that is at its head, or behind it in what it holds.
@@ -211,7 +211,21 @@ pub struct Shipper {
 }
 
 impl Shipper {
+    /// Of the streams that carry the lane to a site, or else of those that carry others.
+    fn best_rate(&self, to: SiteId, lane: LaneId) -> f64 {
+        let streams =
+            self.streams.values().filter(|it| it.to.site == to && it.lane.is_bulk() == lane.is_bulk());
+        let rates = streams.filter_map(|it| Some((it.lane == lane, it.flight.as_ref()?.rate as u64)));
+        rates.max().map_or(0.0, |(_, rate)| rate as f64)
+    }
+
     pub fn pull(&mut self, cx: &mut Context, to: NodeId, pull: Pull) {
+        let is_new = !self.streams.contains_key(&(to, pull.stream));
+        let rate = if is_new && pull.upto > 0 && !pull.repairs && super::exp("window") {
+            self.best_rate(to.site, pull.lane)
+        } else {
+            0.0
+        };
         let new = || Stream {
             to,
             id: pull.stream,
@@ -228,7 +242,7 @@ impl Shipper {
             pacer: Pacer::default(),
             unsent: Unpublished::default(),
             ends: [pull.from; MOST_STRIPES],
-            flight: (to.site != cx.me().site).then(Flight::default),
+            flight: (to.site != cx.me().site).then(|| Flight::new(cx.now(), rate)),
         };
         self.streams.entry((to, pull.stream)).or_insert_with(new).renew(cx, pull);
         cx.wake_now();

@@ -78,6 +78,10 @@ pub struct Meter {
 }
 
 impl Meter {
+    pub fn starting_at(rate: f64, now: Now) -> Self {
+        Self { counted: 0, since: now, rate }
+    }
+
     pub fn count(&mut self, amount: u64) {
         self.counted += amount;
     }

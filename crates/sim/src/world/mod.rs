@@ -61,7 +61,7 @@ pub struct World {
     isolation: Isolation,
     pub(crate) oracle: Oracle,
     /// False in a measurement that is too large for the oracle to follow.
-    pub(crate) is_checked: bool,
+    pub is_checked: bool,
     pub(crate) faults: Tally,
     /// Passing faults may last until then.
     pub(crate) faults_until: Now,

@@ -22,6 +22,7 @@ mod names;
 mod old_disks;
 mod on_demand;
 mod operations;
+mod peak;
 mod promises;
 mod read_leases;
 mod regressions;
