@@ -475,7 +475,7 @@ impl Cutter {
         let due =
             heartbeat_due || self.wanted || (self.tickets.want_round() && self.catch_up.waiting.is_none());
         // A silent node's lanes stand still until a poll tells others to take them over.
-        let is_urgent = self.roster.last_silence > self.announced_step && crate::ship::exp("poll");
+        let is_urgent = self.roster.last_silence > self.announced_step;
         match self.phase {
             Phase::Idle if is_urgent || (due && self.schedule.allows(cx, &self.base)) => self.begin(cx),
             Phase::Polling | Phase::Storing(_) if heartbeat_due => self.poll(cx),

@@ -198,7 +198,6 @@ impl Keeper {
         self.replaced_at.is_some_and(|at| self.outrun_at + KEPT_FOR < at && cx.now() < at + KEPT_FOR)
             && self.is_live(cx)
             && !cx.disk().is_full()
-            && crate::ship::exp("overlap")
     }
 
     /// Only the node that the lane falls to asks, so that requests do not go round.
@@ -350,9 +349,7 @@ impl Keepers {
             self.outbound.choose_couriers(cx);
         }
         for keeper in self.lanes.values_mut() {
-            let is_urgent = (self.growth.is_site_idle && crate::ship::exp("idle"))
-                || !cx.floor().is_readable()
-                || keeper.lane.author().site == cx.me().site;
+            let is_urgent = !cx.floor().is_readable() || keeper.lane.author().site == cx.me().site;
             let mut backlog = keeper.intake.tick(cx.now(), cx.pressure().site(cx.now()), is_urgent);
             // The holders that expect more of the lane would get it from this keeper.
             let has_it = |(node, held): (NodeId, &Ranges), offset| {

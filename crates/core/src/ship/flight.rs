@@ -122,7 +122,7 @@ impl Flight {
     }
 
     fn is_warming_up(&self, now: Now) -> bool {
-        self.inherited.0 > FAST_STRIPE / 2.0 && now < self.inherited.1 && super::exp("warm")
+        self.inherited.0 > FAST_STRIPE / 2.0 && now < self.inherited.1
     }
 
     /// The overdue bytes that point to a full link. TCP's slow start is no reason to ration a link or to move writers.
@@ -144,7 +144,8 @@ impl Flight {
         let has_spare = self.opened.0 > self.extra_stripes + 1
             || (self.opened.0 > self.extra_stripes && now > self.opened.1 + OPENING * link.round_trip());
         let is_short = (queues && promising) || (has_spare && load > FULL_STRIPE);
-        if now < since + RESTRIPE_AFTER {
+        // While the first connection speeds up, the lane would only wait for a second one's slow start too.
+        if now < since + RESTRIPE_AFTER || (self.is_warming_up(now) && load < 1.5 * FULL_STRIPE) {
             return;
         } else if is_short && each > FAST_STRIPE && self.extra_stripes + 1 < MOST_STRIPES {
             self.extra_stripes += 1;

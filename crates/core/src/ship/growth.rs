@@ -16,8 +16,6 @@ const KEPT: usize = 5;
 #[derive(Default)]
 pub struct Growth {
     cuts: VecDeque<(Now, Arc<Cut>)>,
-    /// None of the site's own lanes grew between the last two.
-    pub is_site_idle: bool,
 }
 
 impl Growth {
@@ -25,11 +23,7 @@ impl Growth {
         if !cx.is_caught_up() || self.cuts.back().is_some_and(|(at, _)| cx.now() < *at + EVERY) {
             return;
         }
-        let known = &cx.cuts().known;
-        self.is_site_idle = self.cuts.back().is_some_and(|(_, last)| {
-            known.lanes.differing(&last.lanes).all(|(lane, _)| lane.author().site != cx.me().site)
-        });
-        self.cuts.push_back((cx.now(), known.clone()));
+        self.cuts.push_back((cx.now(), cx.cuts().known.clone()));
         self.cuts.drain(..self.cuts.len().saturating_sub(KEPT));
     }
 

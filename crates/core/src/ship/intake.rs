@@ -105,7 +105,7 @@ impl Intake {
     }
 
     fn expected(&self, now: Now) -> f64 {
-        if now < self.expected.1 && super::exp("expect") { self.expected.0 } else { 0.0 }
+        if now < self.expected.1 { self.expected.0 } else { 0.0 }
     }
 
     fn due_gain(&self, now: Now, index: Duration) -> f64 {
@@ -160,7 +160,7 @@ impl Intake {
         self.take(now, if is_last { self.waiting.len() } else { 0 })
     }
 
-    /// What the rate allows since the last tick. `is_urgent` if the site's own sessions wait for the lane, or none of them writes.
+    /// What the rate allows since the last tick. `is_urgent` if the site's own sessions wait for the lane.
     pub fn tick(&mut self, now: Now, index: Duration, is_urgent: bool) -> Vec<Batch> {
         let step = now - std::mem::replace(&mut self.ticked, now);
         self.growth = self.growing.per_second(now).max(self.expected(now));
@@ -177,25 +177,8 @@ impl Intake {
         let urgent = if is_urgent { found(EAGER, due_gain) } else { 0.0 };
         let due = due_gain.min(CATCHING_UP) * self.growth;
         let paced = spare.max(urgent).max(due).max(TRICKLE / weight) * step.min(LONGEST_STEP.0).as_secs_f64();
-        let least = if due_gain > 0.0 {
-            GAINING * self.growth
-        } else if !super::exp("starve") {
-            self.growth
-        } else {
-            0.0
-        };
+        let least = if due_gain > 0.0 { GAINING * self.growth } else { 0.0 };
         self.debt -= paced.max(least * step.min(LONGEST_STEP.1).as_secs_f64());
-        if !super::exp("quiet") && now.as_millis() % 500 < 25 {
-            eprintln!(
-                "INTAKE {now:.1?} bulk {} lag {:.1} growth {:.1} taken {:.1} seal {:.0?} index {index:.0?} gain {gain:.1} {due_gain:.1} urgent {is_urgent}",
-                self.is_bulk,
-                (self.head.1 as f64 - self.waiting.front().map_or(self.head.1, |b| b.header.start) as f64)
-                    / 1e6,
-                self.growth / 1e6,
-                self.taken / 1e6,
-                self.sealing.wait(now)
-            );
-        }
         let affordable = |batch: &&Batch| {
             let affordable = self.debt < 0.0;
             if affordable {

@@ -9,8 +9,3 @@ pub mod room;
 pub mod shipper;
 pub mod standby;
 pub mod transit;
-pub fn exp(name: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
-    !OFF.contains(name)
-}

@@ -84,10 +84,13 @@ pub struct Progress {
 }
 
 /// A stream without credit only asks whether the node can be heard. Its answer passes all queued data.
+pub fn probe(stream: RequestId, lane: LaneId, from: Offset) -> Message {
+    Message::Pull(Pull { stream, lane, from, upto: 0, early: Vec::new(), awaited: false, repairs: false })
+}
+
 fn send_probe(cx: &mut Context, to: NodeId, lane: LaneId, from: Offset) {
     let stream = cx.next_id();
-    let pull = Pull { stream, lane, from, upto: 0, early: Vec::new(), awaited: false, repairs: false };
-    cx.send(to, Message::Pull(pull));
+    cx.send(to, probe(stream, lane, from));
 }
 
 fn end_of(fresh: &[Batch], next: Offset) -> Offset {
@@ -158,10 +161,7 @@ impl Puller {
     /// new connection needs the load to speed up. That keeper is asked to stay meanwhile.
     pub fn outrun(&mut self, cx: &mut Context, passed: Offset) {
         let reached = self.source.as_ref().and_then(|source| source.reached);
-        if !self.is_direct()
-            || reached.is_none_or(|reached| passed > reached + MOST_WINDOW / 2)
-            || !super::exp("overlap")
-        {
+        if !self.is_direct() || reached.is_none_or(|reached| passed > reached + MOST_WINDOW / 2) {
             self.stop(cx);
         } else if let Some(keeper) = self.predecessor
             && cx.keeper_of(self.lane) == Some(cx.me())

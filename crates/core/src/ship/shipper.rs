@@ -15,6 +15,7 @@ use plait_protocol::wire::wan::Class;
 use plait_protocol::{Now, ms};
 
 use super::flight::{Flight, MOST_STRIPES};
+use super::standby;
 
 use crate::state::context::Context;
 use crate::state::pace::Pacer;
@@ -220,12 +221,12 @@ impl Shipper {
     }
 
     pub fn pull(&mut self, cx: &mut Context, to: NodeId, pull: Pull) {
+        if pull.stream == standby::GREETING {
+            return standby::open(cx, to);
+        }
         let is_new = !self.streams.contains_key(&(to, pull.stream));
-        let rate = if is_new && pull.upto > 0 && !pull.repairs && super::exp("window") {
-            self.best_rate(to.site, pull.lane)
-        } else {
-            0.0
-        };
+        let rate =
+            if is_new && pull.upto > 0 && !pull.repairs { self.best_rate(to.site, pull.lane) } else { 0.0 };
         let new = || Stream {
             to,
             id: pull.stream,

@@ -5,26 +5,44 @@
 use std::collections::BTreeMap;
 
 use plait_model::NodeId;
-use plait_protocol::wire::peer::{Channel, Message};
+use plait_protocol::wire::peer::{Channel, Message, RequestId};
+use plait_protocol::wire::round::OPEN;
 
+use super::puller::probe;
 use crate::state::context::Context;
 use crate::state::pace::Every;
+
+/// No stream has this number. A pull with it asks its receiver to open the way back.
+pub const GREETING: RequestId = 0;
 
 #[derive(Default)]
 pub struct Standby {
     /// The process of each node to which it has opened them.
     opened: BTreeMap<NodeId, u64>,
     reviewing: Every,
+    revision: u64,
 }
 
 fn nodes_beside(cx: &Context, node: NodeId) -> usize {
     cx.topology().site(node.site).map_or(1, |site| site.nodes.len())
 }
 
-/// Whether `keeper` is first or second on the ring for the lanes of `holder`, or first for those of which that is the partner.
-fn may_pull(cx: &Context, keeper: NodeId, holder: NodeId) -> bool {
-    let (nodes, first) = (nodes_beside(cx, keeper), usize::from(holder.number) + usize::from(holder.site.0));
-    [nodes - 1, 0, 1].iter().any(|step| (first + step) % nodes == usize::from(keeper.number))
+/// Whom this node would pull from if one node failed: the authors whose keepers it would succeed, and the partners
+/// of those whose lanes it keeps.
+fn next_sources(cx: &Context) -> Vec<NodeId> {
+    let mut sources = Vec::new();
+    for (&author, listing) in cx.directory().listings().iter().filter(|(it, _)| it.site != cx.me().site) {
+        match cx.keeper_for(author) {
+            Some(keeper) if keeper == cx.me() => {
+                let holders = listing.card.lanes.iter().flat_map(|&lane| cx.directory().holders(lane));
+                let partners = holders.filter(|(node, held)| node.site == author.site && held.end() == OPEN);
+                sources.extend(partners.map(|(node, _)| node));
+            }
+            Some(keeper) if cx.successor(author, keeper) == Some(cx.me()) => sources.push(author),
+            _ => {}
+        }
+    }
+    sources
 }
 
 fn may_cut(cx: &Context, node: NodeId) -> bool {
@@ -33,26 +51,27 @@ fn may_cut(cx: &Context, node: NodeId) -> bool {
 
 impl Standby {
     pub fn tick(&mut self, cx: &mut Context) {
-        if !self.reviewing.due(cx.now(), cx.pace().heartbeat) {
+        if self.revision == cx.directory().revision || !self.reviewing.due(cx.now(), cx.pace().suspicion) {
             return;
         }
-        let me = cx.me();
-        let is_wanted = |&it: &NodeId| {
-            may_pull(cx, me, it) || may_pull(cx, it, me) || (may_cut(cx, me) && may_cut(cx, it))
-        };
-        let wanted: Vec<_> = cx.other_sites().flat_map(|site| site.member_ids()).filter(is_wanted).collect();
+        self.revision = cx.directory().revision;
+        self.opened.retain(|&node, _| cx.directory().is_up(node));
+        let others = cx.other_sites().flat_map(|site| site.member_ids());
+        let mut wanted = next_sources(cx);
+        wanted.extend(others.filter(|&it| may_cut(cx, cx.me()) && may_cut(cx, it)));
+        wanted.retain(|&node| cx.directory().is_up(node) && cx.directory().has_card(node));
         for node in wanted {
-            if !cx.directory().is_up(node) || !cx.directory().has_card(node) {
-                self.opened.remove(&node);
-                continue;
-            }
-            let process = cx.directory().listings()[&node].card.incarnation;
-            if self.opened.insert(node, process) != Some(process) {
-                // No stream has this number.
-                for channel in [Channel::Control, Channel::Prompt] {
-                    cx.send_on(node, channel, Message::Stop { stream: 0 });
-                }
+            let card = cx.directory().listings()[&node].card.clone();
+            if self.opened.insert(node, card.incarnation) != Some(card.incarnation) {
+                open(cx, node);
+                cx.send(node, probe(GREETING, card.lanes[0], 0));
             }
         }
+    }
+}
+
+pub fn open(cx: &mut Context, node: NodeId) {
+    for channel in [Channel::Control, Channel::Prompt] {
+        cx.send_on(node, channel, Message::Stop { stream: GREETING });
     }
 }

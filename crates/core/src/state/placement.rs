@@ -57,6 +57,11 @@ impl Context {
         self.best(self.candidates(Duty { author, second: false }))
     }
 
+    /// Who would keep them if `keeper` failed.
+    pub fn successor(&self, author: NodeId, keeper: NodeId) -> Option<NodeId> {
+        self.best(self.candidates(Duty { author, second: false }).filter(move |&node| node != keeper))
+    }
+
     fn apart_from(&self, author: NodeId, keeper: NodeId) -> impl Iterator<Item = NodeId> + Clone {
         let machine = self.machine(keeper);
         self.candidates(Duty { author, second: true }).filter(move |&node| self.machine(node) != machine)

@@ -82,14 +82,7 @@ impl Pressure {
 
     /// Whether the writers of one of this node's own lanes must wait.
     pub fn holds_back(&self, now: Now, lane: LaneId) -> bool {
-        self.site(now)
-            > if lane.is_bulk() {
-                BULK
-            } else if !crate::ship::exp("loose") {
-                ms(400)
-            } else {
-                SHARED
-            }
+        self.site(now) > if lane.is_bulk() { BULK } else { SHARED }
     }
 }
 

@@ -101,3 +101,20 @@ fn a_readers_view_outlasts_the_floor_and_its_node() {
         assert_eq!(sim.leftover(), None);
     });
 }
+
+#[test]
+fn a_write_at_a_restored_site_has_no_conflict_with_what_that_site_had_shown() {
+    case(&[Shape { history: LONG.history, ..THREE }; 2], async |sim| {
+        let (disks, client) = (back_up(sim, 1), open(sim, ABROAD).await);
+        publish(sim, HOME, "f", "earlier").await;
+        sees(sim, &client, "f", "earlier").await;
+        sim.sleep(SOON).await;
+        let unshipped = stop_shipping(sim, |_| true);
+        restore(sim, disks);
+        sim.sleep(ms(1500)).await;
+        open(sim, ABROAD).await.put("f", "later").await.unwrap();
+        sim.world().heal([unshipped]);
+        sees(sim, &open(sim, HOME).await, "f", "later").await;
+        assert_eq!(open(sim, HOME).await.session.latest().conflicts().await.unwrap().len(), 0);
+    });
+}

@@ -8,6 +8,7 @@ use plait_sim::{Crash, node, noise};
 use crate::*;
 
 const FIVE: Shape = Shape::of(5);
+const SEVEN: Shape = Shape::of(7);
 /// Their sites are a round trip of 150 ms apart.
 const AUTHOR: NodeId = node(1, 0);
 const KEEPER: NodeId = node(2, 1);
@@ -19,7 +20,7 @@ const BYTES: usize = 60_000;
 const WARM_UP: u32 = 4;
 const SECONDS: u32 = 8;
 
-/// For each second from the start of `fault`, the longest wait from an acknowledgement until the far site has published it.
+/// For each second from the one before `fault`, the longest wait from an acknowledgement until the far site has published it.
 async fn delays(sim: &Sim, packet_bytes: u32, fault: impl Future<Output = ()>) -> Vec<Duration> {
     sim.world().is_checked = false;
     sim.world().emulate_tcp(packet_bytes);
@@ -52,19 +53,16 @@ async fn delays(sim: &Sim, packet_bytes: u32, fault: impl Future<Output = ()>) -
     worst.take().split_off(WARM_UP as usize - 1)
 }
 
-fn stays_within(limit: Duration, fault: impl AsyncFn(&Sim) + Copy + 'static) {
-    for packet in [60_000, 1500] {
-        for seed in 0..3 {
-            let trace = if std::env::var_os("PLAIT_SIM_TRACE").is_some() { Trace::Print } else { Trace::Off };
-            Sim::run(seed, &[Shape::of(2), FIVE, FIVE], trace, async move |sim| {
-                let delays = delays(&sim, packet, fault(&sim)).await;
-                println!(
-                    "{} {packet} {limit:?} {:?}",
-                    std::thread::current().name().unwrap(),
-                    delays.iter().map(|it| it.as_millis()).collect::<Vec<_>>()
-                );
-            });
-        }
+/// No write may take longer than `limit`, nor may they take over 700 ms for more than twice as long.
+fn stays_within(limit: Duration, packet_bytes: u32, fault: impl AsyncFn(&Sim) + Copy + 'static) {
+    for seed in 0..3 {
+        Sim::run(seed, &[Shape::of(2), FIVE, SEVEN], Trace::Off, async move |sim| {
+            let delays = delays(&sim, packet_bytes, fault(&sim)).await;
+            println!("{delays:?}");
+            let longest = delays.split(|&it| it < ms(700)).map(<[_]>::len).max();
+            let is_brief = longest <= Some(1 + (2 * limit).as_secs() as usize);
+            assert!(delays.iter().all(|&it| it < limit) && is_brief, "progress: {delays:?}");
+        });
     }
 }
 
@@ -81,50 +79,49 @@ async fn pause_for_a_while(sim: &Sim, victim: NodeId) {
 }
 
 #[test]
-fn a_busy_lane_shows_soon() {
-    stays_within(ms(600), async |_| {});
-}
-
-#[test]
-fn and_when_its_keeper_dies_and_returns() {
-    stays_within(ms(1000), async |sim| kill_for_a_while(sim, KEEPER).await);
-}
-
-#[test]
-fn and_when_its_keeper_pauses() {
-    stays_within(ms(1000), async |sim| pause_for_a_while(sim, KEEPER).await);
-}
-
-#[test]
-fn and_when_its_author_dies_and_returns() {
-    stays_within(ms(1000), async |sim| kill_for_a_while(sim, AUTHOR).await);
-}
-
-#[test]
-fn and_when_its_author_pauses() {
-    stays_within(ms(1000), async |sim| pause_for_a_while(sim, AUTHOR).await);
-}
-
-#[test]
-fn and_when_the_far_cutter_pauses() {
-    stays_within(ms(1000), async |sim| pause_for_a_while(sim, node(2, 4)).await);
-}
-
-#[test]
-fn and_when_it_moves_off_a_busy_keeper() {
-    stays_within(ms(600), async |sim| {
-        for (number, busy) in (0..).zip([0.5, 0.99, 0.5, 0.5, 0.1]) {
-            sim.world().report_strain(node(2, number), busy);
-        }
-    });
-}
-
-#[test]
-fn and_when_its_keeper_is_starved() {
-    stays_within(ms(1000), async |sim| {
+fn a_busy_lane_moves_off_a_starved_keeper_without_a_pause() {
+    stays_within(ms(700), 1500, async |sim| {
         for _ in 0..70 {
             sim.world().stall(KEEPER, ms(70));
             sim.sleep(ms(100)).await;
         }
+        let stored = sim.world().stored_bytes(KEEPER);
+        sim.sleep(ms(500)).await;
+        assert_eq!(sim.world().stored_bytes(KEEPER), stored, "the lane has left");
     });
+}
+
+#[test]
+fn a_busy_lane_waits_briefly_for_a_keeper_that_dies_and_not_for_its_return() {
+    stays_within(ms(1500), 60_000, async |sim| kill_for_a_while(sim, KEEPER).await);
+}
+
+#[test]
+fn and_for_one_that_pauses() {
+    stays_within(ms(1500), 60_000, async |sim| pause_for_a_while(sim, KEEPER).await);
+}
+
+#[test]
+fn and_for_the_next_one_that_dies() {
+    stays_within(ms(1500), 60_000, async |sim| {
+        for number in [1, 2] {
+            sim.world().end_process(node(2, number), Crash::Kill);
+            sim.sleep(ms(4000)).await;
+        }
+    });
+}
+
+#[test]
+fn and_for_slow_start_with_small_packets() {
+    stays_within(ms(2200), 1500, async |sim| kill_for_a_while(sim, KEEPER).await);
+}
+
+#[test]
+fn and_for_an_author_that_dies() {
+    stays_within(ms(1000), 60_000, async |sim| kill_for_a_while(sim, AUTHOR).await);
+}
+
+#[test]
+fn and_for_a_far_cutter_that_pauses() {
+    stays_within(ms(1000), 60_000, async |sim| pause_for_a_while(sim, node(2, 6)).await);
 }
