@@ -3,10 +3,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::batch::{Batch, Chunk};
-use plait_model::{Container, LaneId, LogId, NodeId, Offset, Position, Ranges, ShardId, stored};
+use plait_model::{Container, Cut, LaneId, LogId, NodeId, Offset, Position, Ranges, ShardId, stored};
 use plait_protocol::wire::peer::{Feed, Message, RUN_BYTES, RequestId};
 use plait_protocol::wire::round::{Need, OPEN, Offer};
 use plait_protocol::wire::roundup::Exempt;
@@ -149,6 +150,12 @@ impl Keeper {
         }
     }
 
+    /// The cut whose writes no chunk need wait for. The node may yet drop the one from its disk, and only the keepers
+    /// of other nodes' lanes [start over](Keepers::start_over) then.
+    fn sure_cut(&self, cx: &Context) -> Arc<Cut> {
+        if self.puller.is_some() || cx.cuts().has_any() { cx.cuts().known.clone() } else { Arc::default() }
+    }
+
     /// Takes in what has become sealed, whether by this keeper or by another.
     pub fn seal(&mut self, cx: &mut Context) {
         let is_remote = self.lane.author().site != cx.me().site;
@@ -163,7 +170,7 @@ impl Keeper {
                 cx.stages_mut().remote_age.record(age);
             }
             self.feeder.record(cx, &index, range.end);
-            self.tracker.record(&index, range, &cx.cuts().known);
+            self.tracker.record(&index, range, &self.sure_cut(cx));
             self.recent.push_back((batch, cx.now()));
         }
         let lost = cx.topology().lost_at(self.lane, self.sealed()).filter(|_| self.puller.is_some());
@@ -336,7 +343,7 @@ impl Keepers {
     pub fn offers(&mut self, cx: &mut Context, is_brief: bool) -> Vec<Offer> {
         let offer = |keeper: &mut Keeper| {
             keeper.seal(cx);
-            keeper.tracker.offer(&cx.cuts().known, is_brief)
+            keeper.tracker.offer(&keeper.sure_cut(cx), is_brief)
         };
         self.lanes.values_mut().filter_map(offer).collect()
     }
