@@ -91,8 +91,8 @@ impl Surveyor {
         }
         let is_news =
             |last: &Arc<Revision>| differ(&revision, last) || (may_prune(&revision) && !may_prune(last));
-        let has_news = self.last.as_ref().is_none_or(is_news);
-        let is_due = cx.now() > self.rested[0] + interval(cx) * UNASKED && (!self.is_pruned || has_news);
+        let has_news = || self.last.as_ref().is_none_or(is_news);
+        let is_due = cx.now() > self.rested[0] + interval(cx) * UNASKED && (!self.is_pruned || has_news());
         // The others wait for a revision that is on its way here, or for the node to follow their cutter.
         let is_hopeless = |question: &Question| {
             question.term == revision.term

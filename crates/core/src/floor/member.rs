@@ -12,8 +12,8 @@ use plait_protocol::wire::round::{Poll, ToCutter};
 use super::leases::Leases;
 use crate::round::voter::Route;
 use crate::state::context::Context;
-use crate::state::pace::Every;
-use crate::state::pledges::kept_checksum;
+use crate::state::pace::{Every, backoff};
+use crate::state::pledges::{kept_checksum, with_change};
 
 pub struct Member {
     /// Until then, sessions may be on their way from this node's last process, or from one that has been removed.
@@ -29,6 +29,7 @@ pub struct Member {
     /// It has been asked again before it could answer. The site may go on without it, but not without its leases.
     is_late: bool,
     asking: Every,
+    unanswered: u32,
 }
 
 fn removed_nodes(cx: &Context) -> usize {
@@ -39,7 +40,7 @@ impl Member {
     pub fn new(cx: &Context) -> Self {
         let (leases_arrive, removed) = (cx.now() + cx.floor().lease_term(), removed_nodes(cx));
         let (term, first, count, open, is_late, asking) = Default::default();
-        Self { leases_arrive, removed, term, first, count, open, is_late, asking }
+        Self { leases_arrive, removed, term, first, count, open, is_late, asking, unanswered: 0 }
     }
 
     /// Takes a poll of the cutter that the node follows. Another cutter's revisions say nothing of its cuts.
@@ -53,7 +54,10 @@ impl Member {
         floor.seen.clone_from(&poll.seen);
         let has_it = floor.latest.as_ref().map_or(0, |it| it.id) >= poll.revision;
         (floor.is_current, floor.is_awaited) = (has_it && is_caught_up, poll.awaits_sweeps);
-        if !has_it && self.asking.due(cx.now(), cx.pace().heartbeat) {
+        // Each answer has all snapshots, so a cutter that is slow to give one is asked less often.
+        self.unanswered = if has_it { 0 } else { self.unanswered };
+        if !has_it && self.asking.due(cx.now(), backoff(cx.pace().heartbeat, self.unanswered)) {
+            self.unanswered = (self.unanswered + 1).min(3);
             let lacks = ToCutter::LacksRevision { floor: cx.floor().pledge.retained.floor.clone() };
             Route { via: None, ..route }.send(cx, lacks);
         }
@@ -73,16 +77,18 @@ impl Member {
         let own = cx.floor().pledge.retained.clone();
         let is_later =
             revision.term == self.term && cx.floor().latest.as_ref().is_none_or(|it| it.id < revision.id);
-        if is_later
-            && revision.retained.floor.covers(&own.floor)
-            && kept.is_none_or(|it| it == kept_checksum(&own))
-        {
-            if kept.is_some() {
-                let retained = Retained { kept: own.kept.clone(), ..Retained::clone(&revision.retained) };
-                Arc::make_mut(&mut revision).retained = retained.into();
-            }
-            cx.revise(revision);
+        if !is_later || !revision.retained.floor.covers(&own.floor) {
+            return;
         }
+        if let Some(checksum) = kept {
+            let kept = with_change(&own.kept, &revision.retained.kept);
+            let retained = Retained { kept, ..Retained::clone(&revision.retained) };
+            if kept_checksum(&retained) != checksum {
+                return;
+            }
+            Arc::make_mut(&mut revision).retained = retained.into();
+        }
+        cx.revise(revision);
     }
 
     pub fn surveyed(&mut self, cx: &mut Context, route: Route, survey: Arc<Survey>) {

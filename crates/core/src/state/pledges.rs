@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use plait_model::disk::JobId;
 use plait_model::history::seen::Seen;
-use plait_model::retained::{Claim, Pledge};
+use plait_model::retained::{Claim, Kept, KeptSet, Pledge};
 use plait_model::{Cut, NodeId, Retained, codec};
 use plait_protocol::wire::client::lease_term;
 use plait_protocol::wire::floor::Revision;
@@ -47,6 +47,17 @@ pub struct Floor {
 
 pub fn kept_checksum(retained: &Retained) -> u32 {
     codec::checksum(&codec::encode(&retained.kept))
+}
+
+/// The snapshots that only one of the two has. So it gives the change between two lists, and also applies that to the first.
+pub fn symmetric_difference(one: &[Kept], other: &[Kept]) -> Vec<Kept> {
+    let (in_one, in_other) = (KeptSet::of(one), KeptSet::of(other));
+    let left = one.iter().filter(|it| !in_other.contains(it));
+    left.chain(other.iter().filter(|it| !in_one.contains(it))).cloned().collect()
+}
+
+pub fn with_change(kept: &Arc<Vec<Kept>>, change: &[Kept]) -> Arc<Vec<Kept>> {
+    if change.is_empty() { kept.clone() } else { symmetric_difference(kept, change).into() }
 }
 
 pub fn bar_checksum(bar: &Cut) -> u32 {

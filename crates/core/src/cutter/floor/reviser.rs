@@ -19,6 +19,7 @@ use crate::cutter::census;
 use crate::cutter::checks::Checks;
 use crate::state::context::Context;
 use crate::state::pace::Every;
+use crate::state::pledges::{symmetric_difference, with_change};
 
 /// A revision joins the ranges that a lane lacks when they are more.
 const MOST_LACKED: usize = 256 << 10;
@@ -156,8 +157,13 @@ impl Reviser {
         }
     }
 
-    /// The new revision, once its snapshots have been read.
-    pub fn advance(&mut self, cx: &mut Context, term: u64, checks: &mut Checks) -> Option<Arc<Revision>> {
+    /// The new revision, once its snapshots have been read, and those of them that have come or gone.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        term: u64,
+        checks: &mut Checks,
+    ) -> Option<(Arc<Revision>, Vec<Kept>)> {
         self.draft.take_if(|draft| !draft.floor.covers(&self.own));
         let draft = self.draft.as_mut()?;
         while let Some(read) = draft.unread.last_mut() {
@@ -179,26 +185,14 @@ impl Reviser {
             Arc::new(Retained { floor: cut.clone(), horizon: cut, kept: Arc::new(kept) })
         });
         drop(is_left);
-        let kept = if kept == *before.kept { before.kept.clone() } else { kept.into() };
+        let change = symmetric_difference(&before.kept, &kept);
+        let kept = with_change(&before.kept, &change);
         let history = self.archivist.advance(cx, &floor);
         let retained = Arc::new(Retained { floor, horizon, kept });
         let follows = |it: &&Arc<Revision>| retained.follows(&it.retained) && !retained.resumes(&it.retained);
         let oldest = self.current.as_ref().filter(follows).map_or(id, |it| it.oldest);
         let permit = if !permit.processes.is_empty() && checks.permit(id) { permit } else { Arc::default() };
-        Some(
-            self.current
-                .insert(Arc::new(Revision {
-                    term,
-                    id,
-                    oldest,
-                    retained,
-                    history,
-                    permit,
-                    lacked,
-                    losses,
-                    shown,
-                }))
-                .clone(),
-        )
+        let revision = Revision { term, id, oldest, retained, history, permit, lacked, losses, shown };
+        Some((self.current.insert(Arc::new(revision)).clone(), change))
     }
 }

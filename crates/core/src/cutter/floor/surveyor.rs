@@ -104,15 +104,11 @@ impl Surveyor {
                 _ => {}
             }
         }
-        let last = self.revision().map(|it| it.retained.kept.clone());
-        let revision = self.reviser.advance(cx, scene.round.term, checks).map(|mut revision| {
+        let revision = self.reviser.advance(cx, scene.round.term, checks).map(|(mut revision, change)| {
             // The snapshots can be many, and the nodes have those of the last revision.
-            let is_same = last.is_some_and(|last| Arc::ptr_eq(&last, &revision.retained.kept));
-            let kept = is_same.then(|| kept_checksum(&revision.retained));
-            if is_same {
-                let retained = Retained { kept: Arc::default(), ..Retained::clone(&revision.retained) };
-                Arc::make_mut(&mut revision).retained = retained.into();
-            }
+            let kept = Some(kept_checksum(&revision.retained));
+            let retained = Retained { kept: change.into(), ..Retained::clone(&revision.retained) };
+            Arc::make_mut(&mut revision).retained = retained.into();
             ToVoter::Revise { revision, kept }
         });
         let awaited = survey.as_ref().and_then(|_| self.awaited_ends(cx, scene)).map(ToVoter::Await);

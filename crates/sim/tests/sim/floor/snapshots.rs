@@ -79,3 +79,37 @@ fn a_late_list_of_snapshots_does_not_stop_the_floor() {
         floor_passes(sim, node(0, 0)).await;
     });
 }
+
+#[test]
+fn a_cutter_sends_only_the_snapshots_that_have_come_or_gone() {
+    case(&[BRIEF], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        let keep = async |name: u32| {
+            client.put("f", format!("{name}")).await.unwrap();
+            client.session.create_snapshot(&format!("s{name}")).await.unwrap();
+            client.put("f", "later").await.unwrap();
+        };
+        for name in 0..10 {
+            keep(name).await;
+        }
+        floor_passes(sim, node(0, 0)).await;
+        let sent = Rc::new(RefCell::new(Vec::new()));
+        let noted = sent.clone();
+        let watching = sim.world().lose(move |_, _, message| {
+            if let Message::ToVoter(ToVoter::Revise { revision, .. }) = message {
+                noted.borrow_mut().push(revision.retained.kept.len());
+            }
+            false
+        });
+        keep(10).await;
+        floor_passes(sim, node(0, 0)).await;
+        sim.world().end_process(node(0, 2), Crash::Kill);
+        client.session.delete_snapshot("s3").await.unwrap();
+        client.session.publish().await.unwrap();
+        sim.sleep(AGES).await;
+        sim.world().heal([watching]);
+        assert_eq!(sent.take().into_iter().max(), Some(1));
+        assert_eq!(sim.world().node(node(0, 0)).unwrap().retained().kept.len(), 10);
+        assert_eq!(text_at(&client.session.snapshot("s4").await.unwrap(), "f").await.unwrap(), "4");
+    });
+}
