@@ -39,6 +39,9 @@ ships, with no state and no wait. And whatever leaves a site passes one filter, 
 The writes stay as ordinary files of the default zone at that one site, so `plait lost` only has to list them. This gives up "a lane's bytes are the same on every disk" for
 those chunks. If their site loses both its copies, they are gone.
 
+A node may refuse the topology that it is offered: its own can have a higher version, from a stale deployment directory. The first version of the filter went only by the
+node's own topology, and then leaked. Now a node also remembers every container that a member has said is placed.
+
 Batches had to gain one field: the log of each staged block. Without it, the blocks of a large put could not be told from a neighbour's.
 
 Two sites that are both restored, with old topology files, look exactly like two sites in a partition before the placement, which must flush to each other. No rule can separate those.

@@ -130,6 +130,52 @@ def test_a_site_restored_to_before_it_was_taken_away_keeps_what_it_takes_for_pla
     eventually(lambda: not on_disk(cluster, "corvel", b"EARLIER"), "Corvel to delete its copies")
 
 
+def test_a_site_whose_topology_is_newer_and_lacks_the_placement_ships_none_of_it(cluster, corvel, tmp_path):
+    with restored_afterwards(cluster, "arden", tmp_path):
+        place(cluster, "genomes")
+        for file in tmp_path.glob("*/topology.toml"):
+            file.write_text(file.read_text().replace("version = 1\n", "version = 9\n"))
+    (secret := cluster.connect("arden", "genomes")).put("SECRET", b"SECRET")
+    (public := cluster.connect("arden", "open")).put("PUBLIC", b"")
+    cluster.dev("heal")
+    cluster.run("corvel", "wait", secret.token(), public.token())
+    corvel.check(b"PUBLIC", b"SECRET")
+    with pytest.raises(plait.FlushError):
+        secret.flush(1)
+    file = cluster.dir / "topology.toml"
+    file.write_text(file.read_text().replace("version = 3\n", "version = 10\n"))
+    cluster.admin("apply")
+    eventually(lambda: b"SECRET" in cluster.run("arden", "lost", "genomes", code=None).stdout)
+
+
+def test_an_operator_can_vouch_admit_and_declare_lost_in_a_placed_container(cluster):
+    place(cluster, "genomes")
+    run("credential", cluster.dir, "arden", "kim", "--write=genomes")
+    cluster.kill(*(nodes := cluster.nodes("arden")))
+    cluster.dev("partition", "arden")
+    cluster.admin("revoke", "kim", code=1)
+    start(cluster, *nodes)
+    cluster.connect("arden.kim", "genomes").put("withheld", b"")
+    assert b"NO VIEWS" in cluster.run("arden", "status").stdout
+    cluster.admin("vouch", "arden")
+    assert paths(cluster.connect("arden", "genomes").list()) == []
+    cluster.dev("heal")
+    [log] = eventually(lambda: cluster.status("arden")["unshown"])
+    cluster.admin("admit", f"{log['lane']}:{log['log']}")
+    eventually(lambda: b"withheld" in cluster.run("brisk", "ls", "genomes").stdout)
+
+    # Brisk hears that Arden has published a file, and gets only a part of it.
+    cluster.admin("cap", "arden", "brisk", "1")
+    cluster.run("arden", "put", "-", "genomes/gone", input=noise(30 << 20))
+    eventually(lambda: cluster.status("brisk")["links"][0]["lag_bytes"] > 20 << 20)
+    cluster.destroy(*nodes)
+    start(cluster, *nodes)
+    for lane in {it["lane"] for it in eventually(lambda: cluster.status("brisk")["missing"])}:
+        cluster.admin("declare-lost", lane, "--yes")
+    eventually(lambda: not cluster.status("brisk")["missing"])
+    assert "[[placement.lost]]" in (cluster.dir / "topology.toml").read_text()
+
+
 def test_placing_needs_every_node_that_may_be_running(cluster):
     os.kill(cluster.pid("corvel-1"), signal.SIGSTOP)
     assert b"corvel-1 may be running" in place(cluster, "genomes", code=1).stderr

@@ -63,8 +63,8 @@ pub struct Guard {
     gossip: Gossip,
     /// The policy that the open connections were last checked against.
     enforced: Arc<Policy>,
-    /// Likewise the topology, for its placement.
-    placed_by: TopologyStamp,
+    /// Likewise the topology, and how many containers it had heard to be placed.
+    placed_by: (TopologyStamp, usize),
     accounts: Accounts,
     counter: Counter,
     calls: Calls,
@@ -93,7 +93,7 @@ impl Guard {
             sequels,
             gossip,
             enforced,
-            placed_by: cx.topology_stamp(),
+            placed_by: (cx.topology_stamp(), 0),
             accounts: Accounts::new(counts),
             counter,
             calls,
@@ -233,7 +233,9 @@ impl Guard {
 
     /// Ends the sessions whose containers have been placed since they opened.
     fn end_misplaced(&mut self, cx: &mut Context, home: &mut Home) {
-        if std::mem::replace(&mut self.placed_by, cx.topology_stamp()) == self.placed_by {
+        if std::mem::replace(&mut self.placed_by, (cx.topology_stamp(), cx.heard_as_placed().len()))
+            == self.placed_by
+        {
             return;
         }
         let dismissal = |(&conn, client): (&ConnId, &Client)| {

@@ -46,6 +46,7 @@ pub fn dismissal(cx: &Context, container: &Container, choice: ZoneChoice) -> Opt
         }
         // This node has yet to hear of the placement.
         ZoneChoice::Since(zone) if zone.is_placed() && zone != home => return Some(Reply::Leave),
+        _ if !home.is_placed() && cx.heard_as_placed().contains(container) => return Some(Reply::Leave),
         _ if container.as_str() == ANY_CONTAINER => topology.main_zone(here),
         _ => home,
     };

@@ -70,6 +70,15 @@ fn is_too_small(cx: &Context, from: NodeId, Tidings { topology, disk_bytes, .. }
     })
 }
 
+/// A stale deployment directory can give this node a topology that lacks a placement, and that no other can replace.
+fn note_placed(cx: &mut Context, from: NodeId, Tidings { topology, setter, .. }: &Tidings) {
+    if cx.cluster_topology().member(from).is_some()
+        && !setter.as_ref().is_some_and(|it| it.is_revoked(cx.policy()))
+    {
+        cx.hear_of_placement(topology);
+    }
+}
+
 /// An operator has sent this node a topology. A new node that runs it may be the only one that they reach.
 pub fn confirmed(cx: &mut Context, topology: &Topology) {
     if !cx.is_caught_up() && *topology == **cx.cluster_topology() {
@@ -118,6 +127,7 @@ impl Topologies {
     }
 
     fn offered(&mut self, cx: &mut Context, from: NodeId, tidings: Box<Tidings>, is_introduction: bool) {
+        note_placed(cx, from, &tidings);
         let theirs = stamp(&tidings.topology);
         if theirs <= cx.topology_stamp() {
             return cx.share_topology(from, theirs);

@@ -4,25 +4,38 @@
 //! [begins with its sender's topology](crate::Node::new_greeting), and lanes go only to those who ask. So by the time that a
 //! node ships, it has the placement of the asker, and leaves those writes out.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use plait_model::batch::{Batch, owner};
 use plait_model::entry;
-use plait_model::topology::ZoneId;
-use plait_model::{LaneId, NodeId, Offset};
+use plait_model::{Container, LaneId, NodeId, Offset, Topology};
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::sweep::Sweep;
 
 use super::context::Context;
 
+impl Context {
+    pub fn heard_as_placed(&self) -> &BTreeSet<Container> {
+        &self.wan.heard_as_placed
+    }
+
+    pub fn hear_of_placement(&mut self, topology: &Topology) {
+        self.wan.heard_as_placed.extend(topology.zones().flat_map(|(_, zone)| &zone.containers).cloned());
+    }
+}
+
 /// The message as `to` may have it, if at all.
 pub fn fit_for(cx: &Context, to: NodeId, mut message: Message) -> Option<Message> {
-    if cx.cluster_topology().placement.zones.is_empty() {
+    if cx.cluster_topology().placement.zones.is_empty() && cx.heard_as_placed().is_empty() {
         return Some(message);
     } else if cx.zone().is_placed() {
         let is_topology = matches!(message, Message::Topology(_) | Message::Introduction(_));
         return (is_topology || cx.topology().member(to).is_some()).then_some(message);
     }
-    let is_placed = |container: &str| cx.cluster_topology().zone_of(container) != ZoneId::DEFAULT;
+    let is_placed = |container: &str| {
+        cx.cluster_topology().zone_of(container).is_placed() || cx.heard_as_placed().contains(container)
+    };
     let redact = |bytes: &mut Bytes, lane: LaneId, start: Offset| {
         let batch = Batch::reopen(bytes, lane, start).and_then(|batch| batch.without(is_placed)).ok()?;
         *bytes = batch.bytes;

@@ -47,9 +47,16 @@ pub fn between(old: &Topology, new: &Topology) -> Result<Vec<Change>> {
 }
 
 /// An edit of the file could place a container that has been written, whose files would then be gone from view.
-pub fn check_placed_by_command(old: &Topology, new: &Topology) -> Result<()> {
+pub fn check_placed_by_command<'a>(
+    running: impl Iterator<Item = &'a Topology> + Clone,
+    new: &Topology,
+) -> Result<()> {
     let mut placed = new.zones().flat_map(|(_, zone)| &zone.containers);
-    match placed.find(|it| !old.zone_of(it.as_str()).is_placed() && !old.placement.pending.contains(*it)) {
+    match placed.find(|it| {
+        !running
+            .clone()
+            .any(|old| old.zone_of(it.as_str()).is_placed() || old.placement.pending.contains(*it))
+    }) {
         Some(container) => {
             anyhow::bail!("only `plait admin place` can place {container}; `plait admin pull` drops the edit")
         }

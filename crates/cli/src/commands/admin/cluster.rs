@@ -66,8 +66,12 @@ impl Cluster {
 
     /// The newest topology that any site runs.
     pub fn running(&self) -> &Topology {
-        let topologies = self.sites.iter().map(|site| &site.topology);
-        topologies.max_by_key(|topology| topology.version).expect("a site answered")
+        self.topologies().max_by_key(|topology| topology.version).expect("a site answered")
+    }
+
+    /// That of each site which answered.
+    pub fn topologies(&self) -> impl Iterator<Item = &Topology> + Clone {
+        self.sites.iter().map(|site| &site.topology)
     }
 
     /// The topology on which the directory and the cluster agree.

@@ -232,7 +232,7 @@ async fn apply(cluster: &mut Cluster, confirm: &Confirm) -> Result<()> {
     if topology != *cluster.written() {
         topology.version += 1;
     }
-    changes::check_placed_by_command(cluster.running(), &topology)?;
+    changes::check_placed_by_command(cluster.topologies(), &topology)?;
     plait_net::deploy::check_machines(cluster.running(), &topology).map_err(anyhow::Error::msg)?;
     let changes = changes::between(cluster.running(), &topology)
         .context("the directory undoes what the cluster has; if it is stale, run `plait admin pull` first")?;

@@ -42,9 +42,12 @@ pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
         Ok(session) if !topology.placement.zones.is_empty() => session.topology().await?,
         _ => topology.clone(),
     };
-    if let (Ok(session), true) =
-        (&direct, own.version < topology.version && own.placement != topology.placement)
-    {
+    let is_behind = topology.zones().any(|(id, zone)| {
+        own.zone(id).is_none_or(|it| {
+            !zone.containers.is_subset(&it.containers) || (it != zone && own.version < topology.version)
+        })
+    });
+    if let (Ok(session), true) = (&direct, is_behind) {
         session
             .reconfigure(topology.clone())
             .await

@@ -3,9 +3,9 @@
 mod awaited;
 mod link;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use plait_model::{LaneId, SiteId};
+use plait_model::{Container, LaneId, SiteId};
 use plait_protocol::Now;
 use plait_protocol::wire::patcher::Patcher;
 use plait_protocol::wire::wan::Demands;
@@ -20,6 +20,8 @@ pub struct Wan {
     /// Stand in for the connections that errands take, to tell how short they are there.
     pub errands: BTreeMap<SiteId, Patcher>,
     pub awaited: Awaited,
+    /// The containers that other members have said are placed, even in topologies that this node did not take.
+    pub(super) heard_as_placed: BTreeSet<Container>,
 }
 
 impl Wan {
