@@ -74,7 +74,6 @@ pub struct Locks {
     fences: BTreeMap<ConnId, (Holder, Fence)>,
     passages: Passages,
     recent: Recent,
-    next_send: Now,
     read_leases: ReadLeases,
 }
 
@@ -103,7 +102,6 @@ impl Locks {
             fences,
             passages,
             recent,
-            next_send: Now::ZERO,
         }
     }
 
@@ -330,13 +328,8 @@ impl Locks {
             turns.extend(fence.take_turns().into_iter().map(|turn| (conn, turn)));
             !fence.is_empty()
         });
-        if cx.now() >= self.next_send {
-            self.polls.send(cx);
-            self.read_leases.send(cx);
-            self.next_send = crate::next_batch(cx.now(), Duration::from_millis(TRY_ASK_MS.unwrap_or(0)));
-        } else {
-            cx.wake_at(self.next_send);
-        }
+        self.polls.send(cx);
+        self.read_leases.send(cx);
         turns
     }
 
@@ -445,7 +438,3 @@ fn finish(cx: &mut Context, voter: &mut Voter, caller: Caller, stage: &mut Stage
     cx.finish(caller, result);
     true
 }
-
-#[allow(clippy::disallowed_methods)]
-static TRY_ASK_MS: std::sync::LazyLock<Option<u64>> =
-    std::sync::LazyLock::new(|| std::env::var("PLAIT_TRY_ASK_MS").ok()?.parse().ok());

@@ -16,11 +16,8 @@ impl Panels {
     pub fn new(cx: &Context) -> Self {
         let members: Vec<_> = cx.site().members().map(|(node, it)| (node, it.machine.as_str())).collect();
         // Of four, any two that keep their memory meet every majority. So one may restart while another is dead.
-        let size = members.len().min(TRY_PANEL.unwrap_or(5) as usize);
+        let size = members.len().min(5);
         let panel = |start| {
-            if size == 1 {
-                return vec![cx.me()];
-            }
             // The next nodes round the ring, on as many machines as it has.
             let mut chosen = Vec::<(NodeId, &str)>::new();
             for sharing in 0..size {
@@ -62,7 +59,3 @@ impl Panels {
 pub fn majority(panel: &[NodeId]) -> usize {
     panel.len() / 2 + 1
 }
-
-#[allow(clippy::disallowed_methods)]
-static TRY_PANEL: std::sync::LazyLock<Option<u64>> =
-    std::sync::LazyLock::new(|| std::env::var("PLAIT_TRY_PANEL").ok()?.parse().ok());

@@ -19,9 +19,6 @@ pub fn claims_of(cx: &Context, op: &Op) -> Claims {
     for block in op.edits.iter().flat_map(|edit| edit.change.pieces()).filter_map(Piece::block) {
         by_place.stage(block.lane, block.offset);
     }
-    if TRY_ONE_SEAL.is_some() && op.source.is_none() {
-        return Claims::default();
-    }
     let Some(source) = &op.source else { return Claims { exact: by_place.clone(), stated: by_place } };
     let by_view = |cut| Claim { cut: Some(cut), ..Claim::default() };
     let departs = op.edits.iter().any(|edit| edit.change.moved().is_some());
@@ -58,7 +55,3 @@ pub fn complete_snapshot(container: &Container, op: &mut Op, mid_change: bool) -
     op.deps.merge(Deps { positions: Vec::new(), whole: op.source.clone() });
     Ok(())
 }
-
-#[allow(clippy::disallowed_methods)]
-static TRY_ONE_SEAL: std::sync::LazyLock<Option<u64>> =
-    std::sync::LazyLock::new(|| std::env::var("PLAIT_TRY_ONE_SEAL").ok()?.parse().ok());
