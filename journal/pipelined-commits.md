@@ -45,6 +45,28 @@ there, with 183 and 117 µs. On one node the main thread took 0.6 cores, and the
 I had expected processor time to halve. The profile is flat: no function has 3% of the machine. The cost is in waking up for small messages, and questions that went to the same node at the
 same moment had already shared those.
 
+## What is left
+The generator is meant to send each write when it is due, but it stood still while an append waited for its file's rename. Now only that append waits (`a63c379d`). Each write is still timed
+from when it was due. `02f4d7bf` then took parts of a commit away, to see what they cost. The same 30 machines, one run of 15 s each; the first row is the run of 25 s above.
+
+| | p50, ms | p99, s | Node, µs a write | Writer |
+| --- | ---: | ---: | ---: | ---: |
+| Before the generator's change | 73 | 12.3 | 766 | 371 |
+| After it | 81 | 4.1 | 718 | 365 |
+| Questions to panels leave every 2 ms | 72 | 3.5 | 731 | 371 |
+| Panels of three (weaker) | 71 | 4.5 | 691 | 372 |
+| No panel but the home node, and one seal (unsafe) | 23 | 3.5 | 645 | 389 |
+| Nothing taken away, at 750 a second | 34 | 0.21 | 1,264 | 515 |
+
+A backlog grew in all of them, so p99 grows with a run's length, and the first two rows differ by less than they seem to. Pacing and smaller panels gain too little to tell from noise.
+
+**Locks are not the main cost.** That was my wrong guess. Without any message to a panel the median is right, but a write still takes 3.5 times a plain one's processor time, and at half the rate a node
+is nearly as busy. I have not separated the rest. The suspects:
+
+- A connection that makes calls is read at once, and not once for each batch. Each commit wakes the node and its writer three times or more.
+- The stat includes the session's unpublished writes. So it feeds both replicas of two shards at once, in many tiny parts. A session that knew none of those writes to touch its two names could do without.
+- A tenth of the writers wait for a get before each create, and fall behind once that takes over 10 ms. That may be the whole p99.
+
 ## Not built
 
 | Idea | Why not |
@@ -54,4 +76,4 @@ same moment had already shared those.
 | One seal for a rename in its put's batch | It would state no claim. If the session then fails over and only the put is stored again, the first copy can return after the floor has passed, and would not count as late. |
 | A directory's mover asks every panel, and sharers only their own | It ends all hot spots, but three adjacent dead nodes would stop every directory's rename, and recovery goes by one panel for each lock. |
 | Stamp the rename before its grant, so that nothing waits behind it | A stamp that turns out too low must be raised, with the keys of all later writes, which callers already have. |
-| A node leases the right to commit in a directory, and other claims recall that | No message for a commit but the stat. The release also announces the rename to mounts, so look-ups would have to recall it too. This is the design to try next. |
+| A node leases the right to commit in a directory, and other claims recall that | No message for a commit but the stat. The release also announces the rename to mounts, so look-ups would have to recall it too. By the table above, it is not enough alone. |
