@@ -139,6 +139,9 @@ fn gains(
     let mut page = Gains { reader: now, pieces: Vec::new(), room: now.tuning.growth_bytes };
     let mut next = None;
     now.replay(name, version, Wanted::KeysFrom(start.key), |record, edit, _| {
+        if start.end.is_some_and(|end| record.key > end.last) {
+            return Ok(Break(()));
+        }
         let is_new = record.key >= start.key && !record.is_in(&before.sight.view.cut);
         let Some(edit) = edit.filter(|_| is_new && counts(record)) else { return Ok(Continue(())) };
         let skip = if record.key == start.key { start.skip } else { 0 };
