@@ -177,7 +177,23 @@ impl Ends {
 
     /// The rewrites and truncations that make a write at an offset void, down to the last that would admit it.
     pub fn emptyings(&self, born: OrderKey, write: OrderKey) -> impl Iterator<Item = &End> {
-        let has_file = move |born, end: &End| !self.ends.iter().any(|it| it.voids(born, end.key));
+        self.emptyings_by(&self.ends, born, write)
+    }
+
+    /// One of those, as things are or as they were before any later rename. A rename that missed a truncation makes that
+    /// void, but brings the write back into no file that another has taken.
+    pub fn emptying_at_any_time(&self, born: OrderKey, write: OrderKey) -> Option<&End> {
+        let earlier = &self.ends[self.ends.partition_point(|end| end.key >= write)..];
+        self.emptyings(born, write).chain(self.emptyings_by(earlier, born, write)).next()
+    }
+
+    fn emptyings_by<'a>(
+        &'a self,
+        voiding: &'a [End],
+        born: OrderKey,
+        write: OrderKey,
+    ) -> impl Iterator<Item = &'a End> {
+        let has_file = move |born, end: &End| !voiding.iter().any(|it| it.voids(born, end.key));
         let is_rewrite = move |end: &&End| matches!(end.how, Ending::Rewritten(born) if born.is_none_or(|born| has_file(born, end)));
         let [newest, oldest] = [write, born].map(|key| self.ends.partition_point(|end| end.key >= key));
         let between = self.ends.get(newest..oldest).unwrap_or_default();

@@ -126,7 +126,7 @@ impl<'a> VoidWrites<'a> {
         let reset = resets.get(resets.partition_point(|&key| key >= write)).filter(|&&key| key > born);
         let absent = Absent::declared(self.sight.lost);
         // A rename may have seen this, and not the put that makes the write void as well.
-        let emptying = ends.emptyings(born, write).next().filter(|_| record.change.has_offset());
+        let emptying = ends.emptying_at_any_time(born, write).filter(|_| record.change.has_offset());
         let emptying = emptying.map(|end| end.key);
         let cause = if emptying.is_some() {
             born

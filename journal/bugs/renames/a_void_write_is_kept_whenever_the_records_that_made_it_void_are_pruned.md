@@ -23,5 +23,8 @@ The price is that so late a write is listed even if it was only overwritten. Who
 Seed 11000044 looked the same and had nothing to do with pruning. A write had lost to a rewrite, a put at another site made it void as well, and a rename had seen only the
 rewrite. The put was found first, so the rewrite was never looked for, and the write passed for one that the rename had taken along. Rewrites are now looked for first.
 
-**Tests.** `a_rename_takes_no_write_that_had_lost_to_a_rewrite_though_an_unseen_put_voids_it_too`, `a_void_write_is_kept_whenever_the_records_that_made_it_void_are_pruned`, `a_void_write_that_is_still_in_the_write_buffer_keeps_what_made_it_void` and
+In a third seed a write had lost to a truncation, and the file was renamed. A second rename, from a view before the truncation, made that void, so nothing seemed to void the write.
+A write now counts as void if it was so before any later rename.
+
+**Tests.** `a_write_that_lost_to_a_truncation_is_kept_though_a_stale_rename_voids_that`, `a_rename_takes_no_write_that_had_lost_to_a_rewrite_though_an_unseen_put_voids_it_too`, `a_void_write_is_kept_whenever_the_records_that_made_it_void_are_pruned`, `a_void_write_that_is_still_in_the_write_buffer_keeps_what_made_it_void` and
 `a_write_that_only_crosses_a_delete_is_not_kept_for_an_earlier_pruning`.

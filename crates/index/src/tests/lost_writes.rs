@@ -224,6 +224,26 @@ fn a_rename_takes_no_write_that_had_lost_to_a_rewrite_though_an_unseen_put_voids
     assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]));
 }
 
+#[test]
+fn a_write_that_lost_to_a_truncation_is_kept_though_a_stale_rename_voids_that() {
+    let mut script = script();
+    let moved = script.now().file("f", Detail::Layout).0.unwrap().moved;
+    script.write(1, 2, "f", Change::Rewrite);
+    store(
+        &mut script,
+        0,
+        3,
+        Change::ToFile { born: BORN, amendment: Amendment::TruncateToZero { seen: None } },
+    );
+    store(&mut script, 1, 4, write_at(0, vec![data(200, 4)]).to_file(OrderKey { time: 2, session: 1 }));
+    script.write(1, 5, "f", Change::Rewrite);
+    depart(&mut script, 0, 6, Freight::default());
+    let departure = Box::new(Departure { moved, began: BORN, opening: BORN, is_last: true });
+    script.write(2, 7, "f", Change::Departed(departure));
+    let copy = (Form::Writes, bytes(&[data(200, 4)]));
+    assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]));
+}
+
 /// Renames `f` as a session would that sees everything.
 fn depart(script: &mut Script, writer: u64, time: u64, freight: Freight) {
     let file = script.now().file("f", Detail::Layout).0.unwrap();
