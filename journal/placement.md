@@ -57,6 +57,9 @@ acknowledged writes: a site that is restored to before it left takes writes, hea
 Any other runs on as a lone site that serves only `plait lost`, until the operator passes `--force`. Deleting by the files' times, or once the lone site's cut
 showed nothing new, was rejected: one leans on clocks, and with the other the first node to delete can take away the rest's majority.
 
+`--force` at first skipped every check and had the site delete. With one site dead, replacing both in one command then made the healthy one delete the last copy of flushed data.
+Now `--force` still tries the proof, needs another site that serves, and leaves the copies where the proof fails.
+
 ## Caps
 
 Equal fixed shares would halve the ordinary containers' rate at the first placement. Instead each node reports the sum of all its zones' demands to each zone's cutter. All cutters

@@ -60,15 +60,27 @@ def test_a_placed_container_works_as_any_other_at_its_sites_and_nowhere_else(own
     assert on_disk(own, "corvel", b"PUBLIC", b"SECRET") == {b"PUBLIC"}
 
 
+@pytest.mark.filterwarnings("ignore:the write to")
 def test_mistakes_are_refused_and_change_nothing(own):
     own.dev("partition", "corvel")
     (writer := own.connect("corvel", "old")).put("a", b"")
     assert b"plait cp -r" in place(own, "old", "arden", code=1).stderr
     writer.put("b", b"")
     own.dev("heal")
+    with own.spawn("brisk", "put", "-", "uploading/a") as upload:
+        upload.stdin.write(data := noise(8 << 20))
+        eventually(lambda: on_disk(own, "brisk", data[:32]))
+        assert b"under way" in place(own, "uploading", "arden", code=1).stderr
+    with own.connect("brisk", "unsaved") as session:
+        with pytest.raises(ZeroDivisionError), session.writer("a") as unsaved:
+            unsaved.write(b"kept")
+            raise ZeroDivisionError
+        eventually(lambda: list(session.lost()))
+    assert b"plait cp -r" in place(own, "unsaved", "arden", code=1).stderr
     assert b"no site" in place(own, "a", "arden,dun", code=1).stderr
     place(own, "cluster", "arden", code=1)
 
+    stale = (own.dir / "topology.toml").read_text()
     place(own, "a", "arden,brisk")
     place(own, "b", "brisk,arden")
     place(own, "c", "arden,brisk", "--separate")
@@ -83,6 +95,9 @@ def test_mistakes_are_refused_and_change_nothing(own):
     ):
         file.write_text(re.sub(r"version = \d+", "version = 99", topology).replace(old, new))
         assert why in own.admin("apply", code=1).stderr
+    file.write_text(stale)
+    assert b"admin pull" in own.admin("clear-history", "a/SECRET", "--yes", code=1).stderr
+    assert not on_disk(own, "corvel", b"SECRET")
     own.admin("pull")
     place(own, "a,b", "arden,brisk,corvel")
     place(own, "c", "arden")
@@ -128,13 +143,25 @@ def test_sites_come_and_go_under_load(own):
     for site in "arden", "corvel":
         load.verify(own.connect(site, "load"))
 
-    own.dev("partition", "corvel")
-    own.kill(*own.nodes("corvel"))
-    assert b"without --force" in place(own, "load", "arden,brisk", code=1).stderr
-    place(own, "load", "arden,brisk", "--force")
+
+def test_forcing_a_dead_site_away_destroys_nothing(own):
+    place(own, "genomes", "arden,brisk")
+    own.run("arden", "put", "--flush", "-", "genomes/SECRET", input=b"flushed")
+    own.dev("partition", "brisk")
+    own.run("brisk", "put", "-", "genomes/unflushed")
+    own.kill(*own.nodes("brisk"))
+    place(own, "genomes", "corvel", "--force")
+    assert own.run("corvel", "cat", "genomes/SECRET").stdout == b"flushed"
+    eventually(lambda: not on_disk(own, "arden", b"SECRET"), "Arden to delete its copies")
     own.dev("heal")
     own.dev("up")
-    eventually(lambda: not on_disk(own, "corvel", b"SECRET"), "Corvel to delete its copies")
+    eventually(lambda: b"unflushed" in own.run("brisk", "lost", "genomes", code=None).stdout)
+    place(own, "genomes", "corvel", "--force")
+    eventually(lambda: not on_disk(own, "brisk", b"SECRET"), "Brisk to delete its copies")
+
+    place(own, "genomes", "brisk,corvel", "--wait")
+    own.kill(*own.nodes("brisk"))
+    assert b"without --force" in place(own, "genomes", "corvel", code=1).stderr
 
 
 def test_no_outside_site_confirms_a_flush_or_holds_up_freeing(new_cluster):

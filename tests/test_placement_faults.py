@@ -142,6 +142,7 @@ def test_a_site_whose_topology_is_newer_and_lacks_the_placement_ships_none_of_it
     corvel.check(b"PUBLIC", b"SECRET")
     with pytest.raises(plait.FlushError):
         secret.flush(1)
+    assert b"lacks the placement" in cluster.admin("pull", code=1).stderr
     file = cluster.dir / "topology.toml"
     file.write_text(file.read_text().replace("version = 3\n", "version = 10\n"))
     cluster.admin("apply")

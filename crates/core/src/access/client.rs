@@ -38,6 +38,7 @@ pub struct Client {
     pub discarding: bool,
     pub spender: Spender,
     pub writes: u64,
+    pub has_sent_bytes: bool,
     /// The time of the latest allowance that it has shown or been given.
     pub allowed: Time,
     /// One that it has shown, until this node has its secret.
@@ -57,6 +58,7 @@ impl Client {
             discarding,
             spender,
             writes,
+            has_sent_bytes: false,
             allowed: 0,
             unproven: None,
             denials,
@@ -181,6 +183,7 @@ impl Client {
 
     pub fn admitted(&mut self, cx: &mut Context, op: &Op) {
         self.writes += 1;
+        self.has_sent_bytes |= op.payload.is_some();
         let snapshots = if op.snapshot { &op.edits[..] } else { &[] };
         let has_line = |&(count, _): &(usize, _)| count <= MOST_LOGGED || count == snapshots.len();
         for (count, edit) in (1..).zip(snapshots).filter(has_line) {

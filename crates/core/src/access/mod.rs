@@ -238,6 +238,9 @@ impl Guard {
         {
             return;
         }
+        let uploaders =
+            self.clients.values().filter(|it| it.has_sent_bytes).filter_map(|it| it.session.as_ref());
+        cx.note_uploads(uploaders.map(|session| &session.container));
         let dismissal = |(&conn, client): (&ConnId, &Client)| {
             let session = client.session.as_ref()?;
             Some((conn, placement::dismissal(cx, &session.container, session.zone)?))

@@ -20,6 +20,11 @@ impl Context {
         &self.wan.heard_as_placed
     }
 
+    pub fn note_uploads<'a>(&mut self, containers: impl Iterator<Item = &'a Container>) {
+        let pending = &self.cluster.whole.placement.pending;
+        self.wan.uploading = containers.filter(|&it| pending.contains(it)).cloned().collect();
+    }
+
     pub fn hear_of_placement(&mut self, topology: &Topology) {
         self.wan.heard_as_placed.extend(topology.zones().flat_map(|(_, zone)| &zone.containers).cloned());
     }

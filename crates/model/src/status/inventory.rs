@@ -18,6 +18,8 @@ pub struct Holdings {
     pub is_closed: bool,
     /// The version of that topology.
     pub topology_version: u64,
+    /// The containers that are being placed, and for which its sessions have sent bytes.
+    pub uploading: BTreeSet<Container>,
     /// It has read what its batches beyond a gap say of the seal, and this is the furthest for each lane.
     pub sealed: BTreeMap<LaneId, Offset>,
     /// How far it has sealed the lanes that it is the author of. While it is closed it seals no more.

@@ -7,13 +7,13 @@ use futures::future::join_all;
 use plait_client::Moment;
 use plait_model::access::Policy;
 use plait_model::history::{LengthSetting, Settings};
-use plait_model::topology::ZoneId;
 use plait_model::{Container, Time};
 use plait_net::config::parse_history;
 use plait_net::deploy::next_time;
 
 use super::cluster::Cluster;
 use super::everyone::Everyone;
+use super::zone::Zone;
 use super::{Confirm, Place};
 use crate::remote::{Remote, parse_container};
 use crate::show;
@@ -54,35 +54,42 @@ fn length(text: &str) -> Result<Length, String> {
 impl Command {
     pub async fn run(self) -> Result<()> {
         let (Self::History { place, .. } | Self::ClearHistory { place, .. }) = &self;
-        let dir = place.dir.clone();
-        let (everyone, mut history) = (Everyone::open(&place.dir)?, Box::<Settings>::default());
-        match self {
+        let (dir, mut history) = (place.dir.clone(), Box::<Settings>::default());
+        let everyone = match self {
             Self::History { container, length, .. } => {
+                let everyone = Everyone::open(&dir)?;
                 let known = everyone.policy().await?.0.in_force().history;
                 let Some((container, Length(length))) = container.zip(length) else { return list(&known) };
                 let set = next_time(known.lengths.get(&container).map_or(0, |last| last.set));
                 history.lengths.insert(container, LengthSetting { set, length });
+                everyone
             }
             Self::ClearHistory { remote: Remote { container, path, .. }, until, confirm, .. } => {
                 ensure!(container.snapshot.is_none(), "a snapshot has no history; name its container");
                 ensure!(until.time <= next_time(Time::MIN), "that time is in the future");
                 confirm.ask(&format!("The earlier versions at {path:?} in {container} will be freed."))?;
-                let zone = everyone.deployment.topology().zone_of(container.container.as_str());
-                let names_a_file = !path.is_root();
-                history.cleared.insert(container.container, [(path, until.time)].into());
-                if names_a_file && zone.is_placed() {
-                    drop(everyone);
-                    return amend_zone(&dir, zone, Policy { history, ..Policy::default() }).await;
+                history.cleared.insert(container.container.clone(), [(path.clone(), until.time)].into());
+                if !path.is_root() {
+                    let (cluster, name) = (Cluster::open(&dir).await?, container.container.as_str());
+                    let zone = cluster.written().zone_of(name);
+                    if zone.is_placed() {
+                        return amend_zone(cluster.zone(zone).await, Policy { history, ..Policy::default() })
+                            .await;
+                    }
+                    ensure!(
+                        cluster.topologies().all(|it| !it.zone_of(name).is_placed()),
+                        "{name} is placed, and the directory does not know that: run `plait admin pull` first"
+                    );
                 }
+                Everyone::open(&dir)?
             }
-        }
+        };
         everyone.amend(Policy { history, ..Policy::default() }).await.map(drop)
     }
 }
 
 /// The cluster's policy goes to every site, and the paths of a placed container must not.
-async fn amend_zone(dir: &std::path::Path, zone: ZoneId, amendment: Policy) -> Result<()> {
-    let zone = Cluster::open(dir).await?.zone(zone).await;
+async fn amend_zone(zone: Zone, amendment: Policy) -> Result<()> {
     let outcomes = join_all(zone.sessions.values().map(|session| session.amend(amendment.clone()))).await;
     let (confirmed, all) = (outcomes.iter().flatten().count(), zone.topology.live_sites().count());
     ensure!(confirmed > 0, "none of the container's sites has confirmed the change: run the command again");

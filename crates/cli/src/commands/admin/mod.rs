@@ -250,6 +250,14 @@ async fn apply(cluster: &mut Cluster, confirm: &Confirm) -> Result<()> {
 
 fn pull(mut cluster: Cluster) -> Result<()> {
     let (running, file) = (cluster.running().clone(), cluster.file());
+    let placed = cluster.topologies().flat_map(|it| it.zones()).flat_map(|(_, zone)| &zone.containers);
+    if let Some(container) = { placed }.find(|it| !running.zone_of(it.as_str()).is_placed()) {
+        anyhow::bail!(
+            "a site runs version {}, which lacks the placement of {container}: give a topology.toml that has it a higher \
+             version, and run `plait admin apply`",
+            running.version
+        );
+    }
     if running != *cluster.written() {
         // The next change spreads them to any site that has refused them.
         for change in changes::between(cluster.written(), &running).unwrap_or_default() {

@@ -5,9 +5,9 @@ use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, select_ok, try_join_all};
 use plait_model::status::Inventory;
-use plait_model::topology::{self, MembershipState, ZoneId};
+use plait_model::topology::{self, MembershipState, Site, ZoneId};
 use plait_model::{Container, NodeId, SiteId, Topology};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -22,6 +22,7 @@ use crate::show;
 /// How long nodes have to take a change up, and sites to catch up with one that is to leave.
 const SPREADING: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(100);
+const KEEPS: &str = "keeps its copies, for `plait lost`, until you run this again with --force";
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -36,7 +37,8 @@ pub struct Command {
     /// Share the placement with no other container, so that its sites can later change alone
     #[arg(long)]
     separate: bool,
-    /// Take a site away even if it does not answer, or has writes that the others lack. Those are lost
+    /// Take a site away even if it does not answer, or has writes that the others lack. It then keeps its copies. With no
+    /// change of sites, delete such copies
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -114,6 +116,11 @@ impl Command {
             closed.placement.pending.extend(self.containers.iter().cloned());
             cluster.change(closed).await?;
             let inventories = in_force(&everywhere, cluster.written().version).await?;
+            let mut uploading =
+                inventories.iter().flat_map(|it| it.nodes.values()).flat_map(|it| &it.uploading);
+            if let Some(container) = uploading.find(|it| self.containers.contains(it)) {
+                bail!("{container} has been written: an upload is under way, and its bytes go to every site");
+            }
             eventually(async || check_arrived(&everywhere, &inventories).await).await?;
             self.check_unwritten(&everywhere).await.map(|()| everywhere)
         };
@@ -153,7 +160,12 @@ impl Command {
                 everywhere.topology.live_sites().filter(|site| everywhere.sessions.contains_key(&site.id));
             let was_written = reached.map(async |site| {
                 let session = everywhere.session_in(site, container.as_str()).await?;
-                let answer = async { session.await_site().await.and(session.was_written().await) };
+                let answer = async {
+                    session.await_site().await?;
+                    anyhow::Ok(
+                        session.was_written().await? || !session.lost().await?.next_page().await?.is_empty(),
+                    )
+                };
                 answer
                     .await
                     .with_context(|| format!("{} cannot say whether {container} has been written", site.name))
@@ -182,11 +194,13 @@ impl Command {
         placed.sites.extend(sites.difference(&present).map(|&site| topology::Membership::from(site)));
         // An earlier run may have been killed.
         placed.reopen();
-        placed
-            .sites
-            .iter_mut()
-            .filter(|it| self.force && it.has_left())
-            .for_each(|it| it.state = MembershipState::Wiped);
+        // Nobody can have saved what a silent site kept.
+        let answering = cluster.main().sessions;
+        for entry in placed.sites.iter_mut().filter(|it| it.has_left() && answering.contains_key(&it.site)) {
+            if self.force && present == *sites {
+                entry.state = MembershipState::Wiped;
+            }
+        }
         let zone = cluster.zone(id).await;
         for site in sites.difference(&present).filter_map(|&site| topology.site(site)) {
             let holders = zone.statuses().await?;
@@ -194,7 +208,10 @@ impl Command {
                 .with_context(|| format!("{} was not added", site.name))?;
         }
         cluster.change(topology).await?;
-        for &site in present.difference(sites) {
+        // No other could be proved dispensable while a silent one is left.
+        let mut leaving = Vec::from_iter(present.difference(sites).copied());
+        leaving.sort_by_key(|site| answering.contains_key(site));
+        for site in leaving {
             self.take_away(cluster, id, site).await?;
         }
         // Until it has been written, a node outside that lacked the placement could still take its writes.
@@ -214,40 +231,53 @@ impl Command {
             topology.zone_mut(id).expect("it has the containers").sites[entry].state = state;
             topology
         };
-        let last = if self.force { MembershipState::Wiped } else { MembershipState::Left };
         let [open, closed, mut left] =
-            [MembershipState::Active, MembershipState::Closed, last].map(with_state);
-        if !self.force {
-            let zones = [cluster.zone(id).await];
-            if self.wait.wait {
-                nodes::await_copies(&zones[0], None, &self.wait).await?;
+            [MembershipState::Active, MembershipState::Closed, MembershipState::Left].map(with_state);
+        let zones = [cluster.zone(id).await];
+        if self.force {
+            let others = || zones[0].topology.live_sites().filter(|site| site.name != *name);
+            let any_serves =
+                async || select_ok(others().map(|it| Box::pin(check_serves(&zones[0], it)))).await.map(drop);
+            eventually(any_serves)
+                .await
+                .with_context(|| format!("will not take {name} away while no other site serves"))?;
+        } else if self.wait.wait {
+            nodes::await_copies(&zones[0], None, &self.wait).await?;
+        }
+        let prove = async {
+            for node in zones[0].status(zones[0].site(name)?).await?.nodes.iter().filter(|it| !it.up) {
+                eprintln!("plait: {} is down, so it {KEEPS}", node.name);
             }
-            let prove = async {
-                for node in zones[0].status(zones[0].site(name)?).await?.nodes.iter().filter(|it| !it.up) {
-                    eprintln!(
-                        "plait: {} is down, so it keeps its copies until you run this again with --force",
-                        node.name
-                    );
-                }
-                eventually(async || check_dispensable(&zones[0], name).await).await?;
-                let cut = zones[0].inventory(zones[0].site(name)?.id).await?.cut;
-                left.zone_mut(id).expect("it has the containers").sites[entry].left_at = cut.time;
-                sites::close_for_good(cluster, &zones, name, open, closed).await
-            };
-            prove.await.with_context(|| format!("will not take {name} away without --force"))?;
+            eventually(async || check_dispensable(&zones[0], name).await).await?;
+            zones[0].inventory(zones[0].site(name)?.id).await
+        };
+        match prove.await {
+            Ok(inventory) => {
+                left.zone_mut(id).expect("it has the containers").sites[entry].left_at = inventory.cut.time;
+                // Nodes that have been closed delete their copies, so nothing overrides this proof.
+                let closing = sites::close_for_good(cluster, &zones, name, open, closed);
+                closing.await.with_context(|| format!("did not take {name} away"))?;
+            }
+            Err(error) if self.force => eprintln!("plait: {error:#}; so {name} {KEEPS}"),
+            Err(error) => return Err(error.context(format!("will not take {name} away without --force"))),
         }
         cluster.change(Topology { version: cluster.written().version, ..left }).await
     }
 }
 
+async fn check_serves(zone: &Zone, site: &Site) -> Result<()> {
+    let status = zone.status(site).await?;
+    ensure!(
+        status.publishing && !status.floor.unreached,
+        "{} has yet to catch up; try again when it has",
+        site.name
+    );
+    Ok(())
+}
+
 async fn check_dispensable(zone: &Zone, name: &str) -> Result<()> {
     for site in zone.topology.live_sites().filter(|site| site.name != name) {
-        let status = zone.status(site).await?;
-        ensure!(
-            status.publishing && !status.floor.unreached,
-            "{} has yet to catch up; --wait waits for that",
-            site.name
-        );
+        check_serves(zone, site).await?;
     }
     proof::retirement(zone, &zone.inventory(zone.site(name)?.id).await?).await
 }

@@ -50,6 +50,7 @@ pub fn answer(
         is_in_doubt: cx.doubt().is_some(),
         is_closed: cx.is_closed() && cx.saved_topology() == cx.topology_stamp(),
         topology_version: cx.saved_topology().0,
+        uploading: cx.wan().uploading.clone(),
         sealed,
         containers,
         authored: writes.lanes().into_iter().zip(writes.sealed()).collect(),

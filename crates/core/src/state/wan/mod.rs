@@ -22,6 +22,8 @@ pub struct Wan {
     pub awaited: Awaited,
     /// The containers that other members have said are placed, even in topologies that this node did not take.
     pub(super) heard_as_placed: BTreeSet<Container>,
+    /// Those that are being placed, and of which sessions had sent bytes by then. No record may name these yet.
+    pub uploading: BTreeSet<Container>,
 }
 
 impl Wan {
