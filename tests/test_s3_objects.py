@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 from urllib.parse import urlsplit
+from xml.etree import ElementTree
 
 import pytest
 from botocore.exceptions import ClientError
@@ -230,3 +231,20 @@ def test_a_call_that_is_not_supported_is_not_taken_for_another(s3_site, bucket):
     for method, query in ("DELETE", "versionId=7"), ("DELETE", "tagging"), ("PUT", "acl"), ("PUT", "novelty"):
         assert s3_site.send(method, f"/{bucket.name}/k?{query}")[0] == 501
     assert bucket.get("k") == b"data"
+
+
+def test_a_copy_may_leave_out_the_annotations_that_no_object_has(s3_site, bucket):
+    """The AWS CLI asks for that with every copy."""
+    bucket.put("a", b"data")
+    headers = {"x-amz-copy-source": f"{bucket.name}/a", "x-amz-object-annotation-directive": "EXCLUDE"}
+    assert s3_site.send("PUT", f"/{bucket.name}/b", headers=headers)[0] == 200
+    assert bucket.get("b") == b"data"
+
+
+def test_replies_keep_a_carriage_return_in_a_key(s3_site, bucket):
+    key = "Icon\r"
+    bucket.put(key, b"<a>\r\n</a>", ContentType="application/xml")
+    assert bucket.get(key) == b"<a>\r\n</a>"
+    listing = ElementTree.fromstring(s3_site.send("GET", f"/{bucket.name}")[1])
+    assert [it.text for it in listing.iterfind(".//{*}Key")] == [key]
+    assert bucket.delete_objects(Delete={"Objects": [{"Key": key}]})["Deleted"] == [{"Key": key}]

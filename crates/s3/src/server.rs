@@ -149,6 +149,7 @@ impl Worker {
             Err(error) => Err(error),
         };
         let mut response = receipt.take_fault().map_or(outcome, Err).unwrap_or_else(refusal);
+        escape_carriage_returns(response.body_mut());
         if method == Method::PUT {
             response.extensions_mut().clone_from(&self.spelling);
         }
@@ -159,6 +160,13 @@ impl Worker {
         // The query is left out, since that of a presigned URL is a secret.
         tracing::debug!(%method, path = uri.path(), status = response.status().as_u16(), "answered");
         response
+    }
+}
+
+/// XML parsers read a bare one as a line feed, and so would get another key. It leaves objects alone, since those are streams.
+fn escape_carriage_returns(body: &mut s3s::Body) {
+    if let Some(xml) = body.bytes().filter(|xml| xml.contains(&b'\r')) {
+        *body = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
     }
 }
 

@@ -51,6 +51,9 @@ const SOURCE: Names = &[
     "x-amz-copy-source-if-modified-since",
     "x-amz-copy-source-if-unmodified-since",
 ];
+/// No object has tags or annotations, so a copy is the same with them and without.
+const DIRECTIVES: Names =
+    &["x-amz-metadata-directive", "x-amz-tagging-directive", "x-amz-object-annotation-directive"];
 
 /// A call's own parameters and headers.
 fn allowed(call: &str) -> Option<(Names, &'static [Names])> {
@@ -102,9 +105,7 @@ fn allowed(call: &str) -> Option<(Names, &'static [Names])> {
         "HeadObject" => (&["partNumber", "x-amz-checksum-mode"], &[READ]),
         "GetObjectTagging" => (&["tagging"], &[]),
         "PutObject" => (&[], &[WRITE, NEW_OBJECT, CHECKSUMS, STREAM]),
-        "CopyObject" => {
-            (&[], &[WRITE, NEW_OBJECT, SOURCE, &["x-amz-metadata-directive", "x-amz-tagging-directive"]])
-        }
+        "CopyObject" => (&[], &[WRITE, NEW_OBJECT, SOURCE, DIRECTIVES]),
         "DeleteObject" => (&[], &[&["if-match", FLUSH]]),
         "DeleteObjects" => (&["delete"], &[CHECKSUMS, &[FLUSH, "x-amz-bypass-governance-retention"]]),
         "CreateMultipartUpload" => (&["uploads"], &[NEW_OBJECT, &["x-amz-checksum-type"]]),
