@@ -215,3 +215,21 @@ fn a_repair_keeps_an_idle_disk_busy() {
         });
     }
 }
+
+#[test]
+fn a_light_writer_passes_while_the_index_holds_back_busy_ones() {
+    case(&[THREE], async |sim| {
+        (0..3).for_each(|number| sim.world().change(node(0, number), |it| it.index_per_kb = ms(80)));
+        let end = sim.now() + ms(6000);
+        let was_held_back = async |gap: Duration| {
+            let (client, mut was_held_back) = (open(sim, node(0, 0)).await, false);
+            while sim.now() < end {
+                client.put(&format!("{}", sim.random(0..u64::MAX)), "data").await.unwrap();
+                was_held_back |= client.is_held_back();
+                sim.sleep(gap).await;
+            }
+            was_held_back
+        };
+        assert_eq!(join_all([ms(1), ms(1), ms(200)].map(was_held_back)).await, [true, true, false]);
+    });
+}

@@ -54,6 +54,12 @@ impl Usage {
     }
 }
 
+/// The bytes a second up to which a writer has so small a part in an overload that it need not wait. That is an eighth
+/// of the rate at which the average byte is written.
+pub fn modest_rate(rates: impl Iterator<Item = f64> + Clone) -> f64 {
+    rates.clone().map(|rate| rate * rate).sum::<f64>() / rates.sum::<f64>().max(1.0) / 8.0
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Share {
     /// In bytes a second; `None` while the links keep up.

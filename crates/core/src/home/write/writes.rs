@@ -14,7 +14,7 @@ use plait_protocol::{Error, Now, ms};
 
 use super::borrowing;
 use super::clearings::{self, Clearings};
-use super::share::Share;
+use super::share::{self, Share};
 use super::uploads::Uploads;
 use super::writer::Writer;
 use crate::floor::Borrowers;
@@ -50,6 +50,7 @@ pub struct Writes {
     /// Whether any writer may be held back.
     holding_back: bool,
     share: Share,
+    modest_rate: f64,
     uploads: Uploads,
     clearings: Clearings,
 }
@@ -69,6 +70,7 @@ impl Writes {
             reassuring: Every::default(),
             holding_back: false,
             share: Share::default(),
+            modest_rate: 0.0,
             uploads: Uploads::default(),
             clearings: Clearings::default(),
         }
@@ -181,7 +183,8 @@ impl Writes {
         }
         let which = usize::from(writer.bulk);
         let (author, borrowers) = (&mut self.authors[which], &mut self.borrowers[which]);
-        writer.held_back = cx.pressure().holds_back(cx.now(), author.lane);
+        let is_modest = !writer.bulk && writer.usage.rate(cx.now()) < self.modest_rate;
+        writer.held_back = !is_modest && cx.pressure().holds_back(cx.now(), author.lane);
         self.holding_back |= writer.held_back;
         writer.note_arrival(cx.now());
         let barred = writer.barred.take_if(|(barred, _)| *barred == seq);
@@ -270,6 +273,9 @@ impl Writes {
             return;
         }
         self.share = self.share.renewed(cx, self.writers.values().map(|writer| (&writer.usage, writer.bulk)));
+        let now = cx.now();
+        let shared = self.writers.values().filter(|writer| !writer.bulk);
+        self.modest_rate = share::modest_rate(shared.map(|writer| writer.usage.rate(now)));
         self.full_since = cx.site_is_full().then(|| self.full_since.unwrap_or(cx.now()));
         let busy = self
             .authors
