@@ -24,7 +24,7 @@ On paper only: the author ends the older of two streams, which makes two keepers
 
 ## What each gained
 
-The worst delay in seconds, for three seeds. `TRYHASH` has a switch for each change, and each row leaves one out. "All" lacks the last row above and the second sentence of the fourth. Without a fault the worst is 0.3 to 0.43.
+The worst delay in seconds, for three seeds. `6a9a5905` has a switch for each change, and each row leaves one out. "All" lacks the last row above and the second sentence of the fourth. Without a fault the worst is 0.3 to 0.43.
 
 | Packets of 60,000 bytes | Keeper starved | Keeper dies and returns | Author dies |
 | --- | --- | --- | --- |
@@ -63,7 +63,7 @@ starve, or that the index is behind. The keepers' own figures, twice a second, s
 The earlier runs explain most of the rise. Both builds shipped 0.85 to 0.93 GB a second from the start of the load to the end of the drain, while the writers made 1.4 to 1.6. The newer one acknowledged
 12% more, and about a second sooner, and visibility is timed from there. What sets that ceiling was not found.
 
-Three rules were tried, in `TRYHASH`, on an idle 32-core machine for 6 s. Each cell has three runs. All were removed.
+Three rules were tried, in `6a9a5905`, on an idle 32-core machine for 6 s. Each cell has three runs. All were removed.
 
 | | Acknowledged a second, thousands | Acknowledgement p99, s | Visibility p99, s |
 | --- | --- | --- | --- |
@@ -73,3 +73,6 @@ Three rules were tried, in `TRYHASH`, on an idle 32-core machine for 6 s. Each c
 | Or writers are held back from 0.4 s of index delay | 174, 186, 191 | 1.1, 0.8, 1.0 | 8.3, 6.5, 9.0 |
 
 The third row only moves the wait back to the writers. A mount wrote, renamed and read files during all twelve runs, and its slowest call took 0.7 s.
+
+Where the index is the limit, a node used to hold back every writer of its shared lane. It now lets those pass that write less than an eighth of the rate at which its average byte is written.
+Only the simulation has shown that. Their reads still wait for the index.
