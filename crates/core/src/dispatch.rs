@@ -112,11 +112,11 @@ impl Node {
         let Some(message) = self.topologies.screen(cx, from, message) else { return };
         let Some(message) = self.voter.absences.screen(cx, from, message) else { return };
         match message {
-            Message::Copy { run, after, hurried, bar_checksum, restarts } => {
+            Message::Copy { run, after, hurried, is_spare, bar_checksum, restarts } => {
                 let (keeper, lane, batches) = (from, run.lane, run.verify());
                 self.holder.copy(
                     cx,
-                    SecondCopy { keeper, lane, batches, after, bar_checksum, restarts },
+                    SecondCopy { keeper, lane, batches, after, is_spare, bar_checksum, restarts },
                     hurried,
                 )
             }

@@ -29,8 +29,11 @@ impl Reclaimer {
     }
 
     pub fn released(&mut self, cx: &mut Context, lane: LaneId, ranges: &Ranges) {
+        let is_routine = cx.disk().spares.has(lane);
         for range in ranges.iter() {
-            tracing::info!(%lane, ?range, "gave up a surplus copy");
+            if !is_routine {
+                tracing::info!(%lane, ?range, "gave up a surplus copy");
+            }
             self.forget(cx, lane, range);
         }
         self.surplus.released(cx, ranges);

@@ -3,7 +3,10 @@
 //! A node whose disk is scarce does so below the floor, and only once enough other machines have each read and verified
 //! every byte that it has there. No node proves a copy of a lane while it is giving up some of that lane. So of all that
 //! give up a range, the last to begin has witnesses that keep it.
+//!
+//! Spare copies go in the same way, on any disk and as soon as they are published.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -29,6 +32,9 @@ const PROOF_LASTS: Duration = ms(300_000);
 /// The pause before what could not be given up is read again doubles between these.
 const SHORTEST_PAUSE: Duration = ms(5000);
 const LONGEST_PAUSE: Duration = ms(3_600_000);
+/// Spare copies are given up this often, and each is tried so many times: the partner may not have it yet.
+const SPARES_EVERY: Duration = ms(2000);
+const SPARE_TRIES: u32 = 3;
 
 enum Step {
     Reading(JobId),
@@ -44,11 +50,17 @@ enum Step {
 /// The giving up of one range.
 struct Run {
     lane: LaneId,
-    /// What has been proved without a gap, and since when. The next step begins at its end.
+    /// What has been proved, and since when. The next step begins at its end.
     proved: Range<Offset>,
+    /// The parts of that which the disk did not hold.
+    skipped: Ranges,
     since: Now,
     end: Offset,
     witnesses: BTreeSet<NodeId>,
+    /// Those, and the witnesses from before its pauses.
+    relied_on: BTreeSet<NodeId>,
+    /// How many proofs have failed in a row.
+    failures: u32,
     /// The proofs hold only while these do.
     site: (TopologyStamp, u32),
     step: Step,
@@ -66,6 +78,11 @@ struct Proof {
 #[derive(Default)]
 pub struct Surplus {
     run: Option<Run>,
+    /// Runs over spare copies whose file has later ones. Each goes on when those are published.
+    paused: BTreeMap<LaneId, Run>,
+    /// The lanes whose spare copies are next.
+    due: Vec<LaneId>,
+    sparing: Every,
     /// What runs have passed lately, when that is forgotten, and the last such pause.
     tried: LaneRanges,
     retry: (Now, Duration),
@@ -102,28 +119,71 @@ fn better_holders(cx: &Context, lane: LaneId) -> Vec<(NodeId, &Ranges)> {
     better.filter_map(|node| Some((node, *holders.get(&node)?))).collect()
 }
 
+/// Enough of `holders` that have the byte at `start`, each on another machine, and how far they all go on.
+fn witnesses_at(
+    cx: &Context,
+    lane: LaneId,
+    holders: &[(NodeId, &Ranges)],
+    start: Offset,
+) -> Option<(BTreeSet<NodeId>, Offset)> {
+    let (mut machines, copies) = (BTreeSet::from([cx.machine(cx.me())]), cx.copies_due(lane));
+    let counts = |(node, held): &&(NodeId, &Ranges)| {
+        held.run_from(start) > start && machines.insert(cx.machine(*node))
+    };
+    let witnesses: Vec<_> = holders.iter().filter(counts).take(copies).collect();
+    let end = witnesses.iter().map(|(_, held)| held.run_from(start)).min()?;
+    (witnesses.len() == copies).then(|| (witnesses.iter().map(|it| it.0).collect(), end))
+}
+
 impl Surplus {
     /// The first range of the lane that the directory shows on enough better holders, and those.
     fn find(&self, cx: &Context, lane: LaneId, held: &Ranges) -> Option<(Range<Offset>, BTreeSet<NodeId>)> {
         let own: Ranges = held.within(0..cx.floor().pledge.retained.floor.upto(lane)).collect();
         let own = Some(own.without(self.tried.of(lane))).filter(|own| !own.is_empty())?;
-        let (holders, copies) = (better_holders(cx, lane), cx.copies_due(lane));
+        let holders = better_holders(cx, lane);
         let runs = holders.iter().flat_map(|(_, held)| held.iter()).chain(own.iter());
         let starts: BTreeSet<_> = runs.map(|run| run.start).filter(|&at| own.run_from(at) > at).collect();
         starts.into_iter().find_map(|start| {
-            let mut machines = BTreeSet::from([cx.machine(cx.me())]);
-            let counts = |(node, held): &&(NodeId, &Ranges)| {
-                held.run_from(start) > start && machines.insert(cx.machine(*node))
-            };
-            let witnesses: Vec<_> = holders.iter().filter(counts).take(copies).collect();
-            let end = witnesses.iter().map(|(_, held)| held.run_from(start)).min()?.min(own.run_from(start));
-            (witnesses.len() == copies).then(|| (start..end, witnesses.iter().map(|it| it.0).collect()))
+            let (witnesses, end) = witnesses_at(cx, lane, &holders, start)?;
+            Some((start..end.min(own.run_from(start)), witnesses))
         })
+    }
+
+    /// It goes on from the lane's paused run, if that one's proofs still hold. The lane may have another partner since.
+    fn run_over_spares(&mut self, cx: &Context, lane: LaneId) -> Option<Run> {
+        self.paused.retain(|_, run| run.proofs_hold(cx));
+        let from = self.paused.get(&lane).map_or(0, |run| run.proved.end);
+        let start =
+            cx.disk().spares.iter().find(|it| it.0 == lane)?.1.within(from..Offset::MAX).next()?.start;
+        let is_near = |&(node, _): &(NodeId, _)| {
+            node.site == cx.me().site && cx.is_active(node) && cx.directory().is_up(node)
+        };
+        let mut holders: Vec<_> = cx.directory().holders(lane).filter(is_near).collect();
+        // A former partner still expects more for a while.
+        let began = |held: &Ranges| held.iter().map(|run| run.start).rfind(|&it| it <= start);
+        holders.sort_by_key(|&(node, held)| Reverse((node == lane.author(), began(held))));
+        let (witnesses, end) = witnesses_at(cx, lane, &holders, start)?;
+        let later =
+            holders.iter().flat_map(|(_, held)| held.iter()).map(|run| run.start).filter(|&it| it > start);
+        let end = later.fold(end.min(cx.cuts().published.as_ref()?.1.upto(lane)), Offset::min);
+        let run = Run::new(cx, lane, start..end, witnesses);
+        let Some(mut paused) = self.paused.remove(&lane) else { return Some(run) };
+        paused.relied_on.extend(&run.witnesses);
+        Some(Run { end: run.end, witnesses: run.witnesses, ..paused })
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
         // The disk may still be deleting.
         self.run.take_if(|run| !matches!(run.step, Step::Releasing) && !run.is_current(cx));
+        self.paused.retain(|&lane, _| cx.disk().spares.has(lane));
+        if self.due.is_empty() && self.sparing.due(cx.now(), SPARES_EVERY) {
+            self.due.extend(cx.disk().spares.iter().map(|(lane, _)| lane));
+        }
+        if let Some(lane) = self.due.pop_if(|_| self.run.is_none() && cx.is_caught_up() && !cx.is_draining())
+        {
+            self.run = self.run_over_spares(cx, lane);
+            self.read_on(cx);
+        }
         if self.run.is_some() || !self.reviewing.due(cx.now(), interval(cx)) {
             return;
         }
@@ -138,29 +198,26 @@ impl Surplus {
             return;
         }
         let found = cx.disk().held.iter().find_map(|(&lane, held)| Some((lane, self.find(cx, lane, held)?)));
-        self.run = found.map(|(lane, (Range { start, end }, witnesses))| Run {
-            lane,
-            proved: start..start,
-            since: cx.now(),
-            end,
-            witnesses,
-            site: state_of_site(cx),
-            step: Step::Reading(read(cx, lane, start)),
-            deadline: cx.now() + PATIENCE,
-        });
+        self.run = found.map(|(lane, (range, witnesses))| Run::new(cx, lane, range, witnesses));
+        self.read_on(cx);
     }
 
     /// Goes on from the end of what is proved.
     fn read_on(&mut self, cx: &mut Context) {
         let Some(run) = &mut self.run else { return };
         if run.proved.is_empty() || cx.now() > run.since + PROOF_LASTS {
-            (run.proved.start, run.since) = (run.proved.end, cx.now());
+            (run.proved.start, run.since, run.skipped) = (run.proved.end, cx.now(), Ranges::default());
         }
-        if run.proved.end < run.end && cx.disk().run_from(run.lane, run.proved.end) > run.proved.end {
+        let held = cx.disk().held.get(&run.lane).filter(|_| run.proved.end < run.end);
+        if let Some(next) = held.and_then(|held| held.within(run.proved.end..run.end).next()) {
+            run.skipped.insert(run.proved.end..next.start);
+            run.proved.end = next.start;
             run.step = Step::Reading(read(cx, run.lane, run.proved.end));
             run.deadline = cx.now() + PATIENCE;
         } else {
-            (self.run, self.reviewing) = Default::default();
+            let run = self.run.take().filter(|run| cx.disk().spares.has(run.lane));
+            self.paused.extend(run.map(|run| (run.lane, run)));
+            self.reviewing = Every::default();
         }
     }
 
@@ -196,9 +253,14 @@ impl Surplus {
         if *id != answered || !awaited.remove(&witness) || (is_whole && !awaited.is_empty()) {
             return;
         }
+        run.failures = if is_whole { 0 } else { run.failures + 1 };
+        if (1..SPARE_TRIES).contains(&run.failures) && cx.disk().spares.has(run.lane) {
+            run.end = run.proved.end;
+            return self.read_on(cx);
+        }
         self.tried.insert(run.lane, run.proved.end..*end);
         run.proved.end = *end;
-        if is_whole && has_copy(cx, run.lane, &run.proved) {
+        if is_whole && run.has_proved_all(cx) {
             run.step = Step::Releasing;
             cx.disk_mut().giving_up = Some((run.lane, run.proved.clone()));
             cx.submit(Job::Release { lane: run.lane, range: run.proved.clone() });
@@ -238,6 +300,8 @@ impl Surplus {
     fn check(&mut self, cx: &mut Context, asker: NodeId, batches: &[Batch]) {
         let Some(mut proof) = self.proofs.remove(&asker) else { return };
         let Holding { lane, batches: rest, data } = &mut proof.rest;
+        // A paused run may rely on the copy that the asker gives up.
+        self.paused.remove(lane);
         let has_all = |batch: &Batch| {
             data.within(batch.header.data()).collect::<Ranges>().without(&batch.remains().ranges).is_empty()
         };
@@ -254,9 +318,41 @@ impl Surplus {
 }
 
 impl Run {
+    /// [`Surplus::read_on`] takes its first step.
+    fn new(
+        cx: &Context,
+        lane: LaneId,
+        Range { start, end }: Range<Offset>,
+        witnesses: BTreeSet<NodeId>,
+    ) -> Self {
+        Self {
+            lane,
+            proved: start..start,
+            skipped: Ranges::default(),
+            since: cx.now(),
+            end,
+            relied_on: witnesses.clone(),
+            failures: 0,
+            witnesses,
+            site: state_of_site(cx),
+            step: Step::Releasing,
+            deadline: cx.now(),
+        }
+    }
+
+    /// Whether the disk still has, of the proved range, just what the witnesses were asked about.
+    fn has_proved_all(&self, cx: &Context) -> bool {
+        let writing = cx.disk().writing().filter(|(lane, _)| *lane == self.lane).map(|(_, range)| range);
+        let mut present = cx.disk().held.get(&self.lane).into_iter().flat_map(Ranges::iter).chain(writing);
+        self.skipped.gaps(self.proved.clone()).iter().all(|range| has_copy(cx, self.lane, &range))
+            && present.all(|range| self.skipped.bytes_within(range) == 0)
+    }
+
     fn is_current(&self, cx: &Context) -> bool {
-        cx.now() < self.deadline
-            && self.site == state_of_site(cx)
-            && self.witnesses.iter().all(|&node| cx.directory().is_up(node))
+        cx.now() < self.deadline && self.proofs_hold(cx)
+    }
+
+    fn proofs_hold(&self, cx: &Context) -> bool {
+        self.site == state_of_site(cx) && self.relied_on.iter().all(|&node| cx.directory().is_up(node))
     }
 }

@@ -22,6 +22,8 @@ use crate::state::context::Context;
 
 /// Copies are ignored while the disk is this far behind, and their keepers find other partners.
 const MOST_BACKLOG: u64 = 256 << 20;
+/// Spare copies are ignored while the disk has this many separate ranges of their lane, since it may be left with them.
+const MOST_RANGES: usize = 128;
 /// Index bytes in one answer to a scan.
 const SCAN_BYTES: usize = 256 << 10;
 /// A larger answer to another site waits for the link's ration.
@@ -67,6 +69,9 @@ impl Holder {
         keepers: &Keepers,
     ) -> (BTreeMap<LaneId, Ranges>, Vec<(LaneId, Offset)>) {
         let (mut holdings, mut tails) = (cx.disk().held.clone(), Vec::new());
+        for (lane, range) in cx.unlisted() {
+            holdings.entry(lane).and_modify(|held| held.remove(range));
+        }
         holdings.retain(|_, ranges| !ranges.is_empty());
         // A growing lane is advertised without an end, so that the card stays the same while it grows.
         for (lane, sealed) in keepers.expected(cx).chain(self.growing(cx.now()).map(|lane| (lane, 0))) {
@@ -90,17 +95,22 @@ impl Holder {
             cx.hurry_for_partner();
         }
         let is_barred = cx.is_stranger() && copy.keeper == copy.lane.author();
-        if !is_barred && !copy.batches.is_empty() && cx.disk().backlog() + self.queued.bytes() < MOST_BACKLOG
-        {
+        let is_scattered = |held: &Ranges| copy.is_spare && held.iter().count() >= MOST_RANGES;
+        let has_room = cx.disk().backlog() + self.queued.bytes() < MOST_BACKLOG
+            && !cx.disk().held.get(&copy.lane).is_some_and(is_scattered);
+        if !is_barred && !copy.batches.is_empty() && has_room {
             self.queued.push(cx.now(), copy);
             self.confirm_copies(cx);
         }
     }
 
     fn store(&mut self, cx: &mut Context, copy: SecondCopy) {
-        let SecondCopy { keeper, lane, bar_checksum, restarts, .. } = copy;
+        let SecondCopy { keeper, lane, is_spare, bar_checksum, restarts, .. } = copy;
         let Some(batches) = room::fitted(cx, &copy.batches) else { return };
-        self.note_growth(cx.now(), lane);
+        if !is_spare {
+            self.note_growth(cx.now(), lane);
+        }
+        cx.note_copy(lane, range_of(&batches), is_spare);
         let has_claims = |batch: &Batch| {
             batch.outline().decode().is_ok_and(|index| index.claims.is_some_and(|it| !it.is_empty()))
         };

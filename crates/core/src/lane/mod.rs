@@ -4,6 +4,7 @@ pub mod author;
 mod borrowed;
 mod closing;
 pub mod doubt;
+mod hedge;
 pub mod holder;
 pub mod keeper;
 mod newcomers;

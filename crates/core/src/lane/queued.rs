@@ -21,6 +21,7 @@ pub struct SecondCopy {
     pub lane: LaneId,
     pub batches: Vec<Batch>,
     pub after: Range<Offset>,
+    pub is_spare: bool,
     pub bar_checksum: u32,
     pub restarts: u32,
 }

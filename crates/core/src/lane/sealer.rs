@@ -1,4 +1,6 @@
 //! Seals batches: gets each synced on this machine and on a partner's, in order.
+//!
+//! While the partner is late, a spare copy on a third machine seals an author's batch. The partner still gets its own.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -10,6 +12,7 @@ use plait_protocol::wire::peer::{Channel, Message, Run, range_of};
 use plait_protocol::wire::round::{Duty, Standing};
 use plait_protocol::{Now, ms};
 
+use super::hedge::Hedge;
 use crate::ship::room;
 use crate::state::context::Context;
 use crate::state::ledger::SLOW_AFTER;
@@ -24,6 +27,16 @@ const RETURN_AFTER: Duration = ms(10_000);
 const PROMPTLY: Duration = ms(1000);
 /// A copy of this size delays none of the shared lane's, whatever its own lane.
 const SMALL: u64 = 64 << 10;
+/// A lane sends no spare copies while more than the first is unsealed, since it then waits for bandwidth, or while its
+/// partner lacks more than the second.
+const MOST_SPARED: (u64, u64) = (1 << 20, 16 << 20);
+
+#[derive(Clone, Copy)]
+struct Spare {
+    node: NodeId,
+    sent: Now,
+    is_synced: bool,
+}
 
 struct Span {
     batches: Vec<Batch>,
@@ -32,16 +45,20 @@ struct Span {
     follows: Offset,
     begun: Now,
     synced_here: Option<Now>,
+    sealed_at: Option<Now>,
     copied: bool,
     /// The partner's disk had no trouble with it.
     copied_promptly: bool,
+    spare: Option<Spare>,
 }
 
 pub struct Sealer {
     lane: LaneId,
     /// All before this has been synced on two machines of the site.
     pub sealed: Offset,
+    /// Those that are not sealed, or that the partner lacks.
     spans: VecDeque<Span>,
+    hedge: Hedge,
     partner: Option<NodeId>,
     chosen_at: Now,
     /// Where the cutter had last moved the second copy.
@@ -61,6 +78,7 @@ impl Sealer {
             lane,
             sealed: 0,
             spans,
+            hedge: Hedge::default(),
             partner,
             chosen_at: Now::ZERO,
             taker,
@@ -85,8 +103,10 @@ impl Sealer {
             follows,
             begun: cx.now(),
             synced_here: None,
+            sealed_at: None,
             copied: self.is_alone(cx),
             copied_promptly: false,
+            spare: None,
         };
         let taker = cx.directory().taker(Duty { author: self.lane.author(), second: true });
         let moved = std::mem::replace(&mut self.taker, taker) != taker;
@@ -109,30 +129,67 @@ impl Sealer {
         if std::mem::replace(&mut self.restarts, cx.directory().restarts) != self.restarts
             && !self.is_alone(cx)
         {
-            self.spans.iter_mut().for_each(|span| span.copied = false);
+            self.spans.iter_mut().for_each(|span| (span.copied, span.spare) = (false, None));
             self.spans.iter().for_each(|span| self.copy(cx, span));
         }
     }
 
     fn copy(&self, cx: &mut Context, span: &Span) {
         if let Some(partner) = self.partner.filter(|_| !span.copied) {
-            let (is_own, is_small) =
-                (self.lane.author() == cx.me(), span.range.end - span.range.start <= SMALL);
-            let hurried = is_own && is_small && cx.hurry().is_own(cx.now());
-            let channel =
-                if is_own { Channel::Own { bulk: self.lane.is_bulk() && !is_small } } else { Channel::Bulk };
             let first_uncopied = self.spans.iter().find(|it| !it.copied).unwrap_or(span).range.start;
-            cx.send_on(
-                partner,
-                channel,
-                Message::Copy {
-                    run: Run::of(&span.batches),
-                    after: first_uncopied.min(span.follows)..span.follows,
-                    hurried,
-                    bar_checksum: cx.floor().bar_checksum,
-                    restarts: cx.directory().restarts,
-                },
-            );
+            self.send(cx, partner, span, first_uncopied);
+        }
+    }
+
+    /// The receiver is sent all batches from `first` on, or from the seal.
+    fn send(&self, cx: &mut Context, to: NodeId, span: &Span, first: Offset) {
+        let (is_own, is_small) = (self.lane.author() == cx.me(), span.range.end - span.range.start <= SMALL);
+        let hurried = is_own && is_small && cx.hurry().is_own(cx.now());
+        let channel =
+            if is_own { Channel::Own { bulk: self.lane.is_bulk() && !is_small } } else { Channel::Bulk };
+        cx.send_on(
+            to,
+            channel,
+            Message::Copy {
+                run: Run::of(&span.batches),
+                after: first.max(self.sealed).min(span.follows)..span.follows,
+                hurried,
+                is_spare: Some(to) != self.partner,
+                bar_checksum: cx.floor().bar_checksum,
+                restarts: cx.directory().restarts,
+            },
+        );
+    }
+
+    /// The place of the first span that is not sealed.
+    fn first_unsealed(&self) -> usize {
+        self.spans.partition_point(|span| span.range.end <= self.sealed)
+    }
+
+    /// Sends all that is unsealed to a third machine, if the partner is late.
+    fn send_spares(&mut self, cx: &mut Context) {
+        let first = self.first_unsealed();
+        let Some(oldest) = self.spans.front() else { return };
+        let is_modest =
+            self.end() - self.sealed <= MOST_SPARED.0 && self.end() - oldest.range.start <= MOST_SPARED.1;
+        let bare = self.spans.range(first..).find(|span| !span.copied && span.spare.is_none());
+        let Some(due) = bare.filter(|_| is_modest).and_then(|span| self.hedge.due(span.begun)) else {
+            return;
+        };
+        if cx.now() < due {
+            return cx.wake_at(due);
+        }
+        // It would gain nothing on a disk that is just as late.
+        let is_late_here =
+            |span: &Span| span.synced_here.is_none() && cx.now() >= span.begun + self.hedge.patience();
+        let partner = self.partner.filter(|_| !is_late_here(&self.spans[first]));
+        let Some(node) = partner.and_then(|partner| self.hedge.node(cx, self.lane, partner)) else { return };
+        for place in first..self.spans.len() {
+            if self.spans[place].spare.is_none_or(|spare| spare.node != node) {
+                self.spans[place].spare = Some(Spare { node, sent: cx.now(), is_synced: false });
+                self.send(cx, node, &self.spans[place], 0);
+                self.hedge.note_sent();
+            }
         }
     }
 
@@ -152,7 +209,10 @@ impl Sealer {
         if by.site == cx.me().site && cx.machine(by) != cx.machine(cx.me()) {
             let within = |span: &&mut Span| range.start <= span.range.start && span.range.end <= range.end;
             for span in self.spans.iter_mut().filter(within) {
-                span.copied = true;
+                match span.spare.as_mut().filter(|spare| spare.node == by && self.partner != Some(by)) {
+                    Some(spare) => spare.is_synced = true,
+                    None => span.copied = true,
+                }
                 span.copied_promptly |= cx.now() < span.begun + PROMPTLY;
             }
             cx.wake_now();
@@ -165,19 +225,42 @@ impl Sealer {
         for span in self.spans.iter_mut().filter(|span| span.synced_here.is_none()) {
             span.synced_here = cx.disk().holds(self.lane, &span.range).then_some(cx.now());
         }
+        if let Some(&Span { begun, sealed_at: Some(sealed_at), .. }) = self.spans.front() {
+            self.hedge.note_outrun(begun, sealed_at, cx.now());
+        }
         let mut sealed = Vec::new();
         let is_barred = cx.is_closed() || (cx.is_stranger() && self.lane.author() == cx.me());
-        while !is_barred
-            && let Some(span) = self.spans.pop_front_if(|span| span.copied && span.synced_here.is_some())
+        // At ease a stall delays few writes, and the bulk lane's would cost too much.
+        let is_hedged = self.lane.author() == cx.me() && !self.lane.is_bulk() && cx.pace().batch >= ms(1);
+        let is_on_two = |span: &Span| {
+            span.synced_here.is_some() && (span.copied || span.spare.is_some_and(|spare| spare.is_synced))
+        };
+        for span in self.spans.range_mut(self.first_unsealed()..).take_while(|it| !is_barred && is_on_two(it))
         {
             assert!(span.range.start <= self.sealed, "a lane is sealed without a gap");
             let syncing = span.synced_here.map(|at| at - span.begun);
             let (is_own, sealing) = (self.lane.author() == cx.me(), cx.now() - span.begun);
             cx.stages_mut().sealed(is_own, syncing, sealing);
-            sealed.extend(span.batches.into_iter().filter(|batch| batch.header.start >= self.sealed));
-            self.sealed = span.range.end;
+            sealed.extend(span.batches.iter().filter(|batch| batch.header.start >= self.sealed).cloned());
+            (self.sealed, span.sealed_at) = (span.range.end, Some(cx.now()));
+            self.hedge.note_seal(sealing);
+            // Without spare copies, a slow seal may be the partner's doing.
+            if is_hedged {
+                cx.note_seal(sealing);
+            }
+            if !span.copied {
+                self.hedge.note_first();
+            }
+            if let Some(late) = span.spare.filter(|spare| cx.now() > spare.sent + self.hedge.patience()) {
+                self.hedge.note_late(late.node);
+            }
+        }
+        while self.spans.pop_front_if(|span| span.copied && span.range.end <= self.sealed).is_some() {
             self.stalled.clear();
             self.stalls = self.stalls.saturating_sub(1);
+        }
+        if is_hedged {
+            self.send_spares(cx);
         }
         sealed
     }
@@ -190,7 +273,9 @@ impl Sealer {
 
     /// Whether the lane waits for this node's disk alone, and the partner's was prompt.
     pub fn is_outrun(&self) -> bool {
-        self.spans.front().is_some_and(|span| span.copied_promptly && span.synced_here.is_none())
+        self.spans
+            .get(self.first_unsealed())
+            .is_some_and(|span| span.copied_promptly && span.synced_here.is_none())
     }
 
     /// Whether the fault may lie on the way from this node: its partner is fit, or it hears only its own machine.

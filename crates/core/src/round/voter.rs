@@ -442,6 +442,7 @@ impl Voter {
             busy: cx.cpu().machine.map(|share| (100.0 * share) as u8),
             delay: cx.disk().delays.typical(),
             is_swamped: cx.disk().delays.is_swamped(),
+            seal: cx.disk().delays.seal(),
             clock: cx.wall(),
             topology: cx.topology_stamp(),
         };

@@ -13,6 +13,8 @@ const IDLE_TICKS: f64 = 1000.0;
 const LONGEST: Duration = ms(150);
 /// A node is swamped once something has waited this long for half of about this time.
 const SWAMPED: (Duration, Duration) = (ms(10), ms(750));
+/// Seals are averaged over this time, if it has had so many. None counts for more than the last.
+const SEALS: (Duration, f64, Duration) = (ms(500), 12.0, ms(50));
 
 /// Mean squares, in seconds, because the longer waits are the ones that set a site's percentiles.
 #[derive(Default)]
@@ -21,6 +23,8 @@ pub struct Delays {
     processor: f64,
     /// The share of the time in which a wait was long.
     waiting: f64,
+    /// The recent seals of the shared lane: their seconds, and their number.
+    seals: (f64, f64),
     /// A write has begun since the last tick.
     pub wrote: bool,
 }
@@ -39,6 +43,17 @@ impl Delays {
         let is_long = late.max(oldest.unwrap_or_default()) > SWAMPED.0;
         let weight = (TICK + late.min(LONGEST)).div_duration_f64(SWAMPED.1);
         self.waiting += (f64::from(is_long) - self.waiting) * weight;
+        let kept = 1.0 - (TICK + late.min(LONGEST)).div_duration_f64(SEALS.0);
+        self.seals = (self.seals.0 * kept, self.seals.1 * kept);
+    }
+
+    pub fn note_seal(&mut self, took: Duration) {
+        self.seals = (self.seals.0 + took.min(SEALS.2).as_secs_f64(), self.seals.1 + 1.0);
+    }
+
+    /// The mean seal, while the node has steady writers. It shows a slow network too.
+    pub fn seal(&self) -> Option<Duration> {
+        (self.seals.1 >= SEALS.1).then(|| Duration::from_secs_f64(self.seals.0 / self.seals.1))
     }
 
     /// Unlike [`Self::typical`], this tells lasting trouble from one long stall.

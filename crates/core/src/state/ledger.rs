@@ -9,6 +9,7 @@ use plait_protocol::wire::round::{Room, Space, Standing};
 use plait_protocol::{Now, ms};
 
 use super::delays::Delays;
+use super::spares::Spares;
 use super::thinning::Thinning;
 
 /// The disk counts as full with this much left, or an eighth if that is less. The rest is for writes
@@ -24,6 +25,7 @@ pub struct Ledger {
     pub scraps: LaneRanges,
     /// The surplus copy that the disk has been told to delete.
     pub giving_up: Option<(LaneId, Range<Offset>)>,
+    pub spares: Spares,
     pub freed: u64,
     /// `None` until the disk has reported.
     space: Option<Space>,
@@ -42,6 +44,7 @@ impl Ledger {
             thinning,
             scraps,
             giving_up: None,
+            spares: Spares::default(),
             freed: 0,
             space: None,
             unreported: 0,
@@ -129,6 +132,7 @@ impl Ledger {
 
     /// For a tick that was due at `due`.
     pub fn tick(&mut self, now: Now, due: Now) {
+        self.spares.tick(now);
         self.delays.tick(now - due, self.writing.front().map(|&(.., since)| now - since));
     }
 
@@ -175,6 +179,7 @@ impl Ledger {
     /// The disk no longer holds the range.
     pub fn forget(&mut self, lane: LaneId, range: Range<Offset>) {
         self.writing.retain(|(other, run, _)| *other != lane || !overlap(run, &range));
+        self.spares.forget(lane, range.clone());
         self.thinning.forget(lane, range.clone());
         self.held.entry(lane).or_default().remove(range);
         self.held.retain(|_, ranges| !ranges.is_empty());

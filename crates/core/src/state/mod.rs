@@ -25,6 +25,7 @@ pub mod rationing;
 pub mod refusal;
 mod seals;
 pub mod sets;
+mod spares;
 pub mod stages;
 mod testimony;
 mod thinning;

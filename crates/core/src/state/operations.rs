@@ -80,6 +80,11 @@ impl Context {
         self.disk.note_stall(self.io.now);
     }
 
+    /// A batch of the node's shared lane has been sealed.
+    pub fn note_seal(&mut self, took: Duration) {
+        self.disk.delays.note_seal(took);
+    }
+
     /// The node has stood still until then.
     pub fn note_pause(&mut self, until: Now) {
         self.disk.note_pause(until);

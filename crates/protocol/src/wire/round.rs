@@ -213,6 +213,8 @@ pub struct Report {
     pub delay: Duration,
     /// It has been waiting for most of the last second.
     pub is_swamped: bool,
+    /// How long its batches have lately taken to seal, if it has steady writers.
+    pub seal: Option<Duration>,
     pub clock: Time,
     pub topology: TopologyStamp,
 }

@@ -477,7 +477,14 @@ fn data_that_a_slow_disk_writes_again_after_it_was_freed_is_freed_again() {
             sim.world().deliver_late(
                 HOME,
                 slow,
-                Message::Copy { run, after: 0..0, hurried: false, bar_checksum: 0, restarts: 0 },
+                Message::Copy {
+                    run,
+                    after: 0..0,
+                    hurried: false,
+                    is_spare: false,
+                    bar_checksum: 0,
+                    restarts: 0,
+                },
             );
             sim.sleep(ms(900)).await;
         }

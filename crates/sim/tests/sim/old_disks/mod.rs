@@ -6,6 +6,7 @@ mod late_files;
 pub mod one_disk;
 mod one_seal;
 mod restored;
+mod spares;
 pub mod tails;
 mod vouched;
 mod wiped;
