@@ -1,6 +1,7 @@
 //! Sends writers to other nodes while the cutter finds this one much slower than the rest of its site.
 //!
-//! They go a few at a time, since the node may recover as they do. From a node that is swamped they all go together.
+//! They go a few at a time, since the node may recover as they do. From a node that is swamped, or whose seals
+//! are steadily slow, they all go together.
 //!
 //! A writer that came because its own machine's node was in trouble is sent back once that has recovered. One whose node
 //! never seemed so stays, since it may be unable to reach it.
@@ -21,6 +22,7 @@ use crate::state::pace::Every;
 const EVERY: Duration = ms(2000);
 /// One writer in this many goes each time.
 const ONE_IN: usize = 4;
+const SLOW_SEAL: Duration = ms(10);
 const CHOICES: usize = 3;
 /// A node has recovered once it has been sound for this long.
 const RECOVERY: Duration = ms(5000);
@@ -62,7 +64,8 @@ impl Referrals {
             let others =
                 cx.ring(0).map(|(node, _)| node).filter(|&node| cx.directory().welcomes_writers(node));
             let others: Vec<_> = others.collect();
-            let one_in = if cx.disk().delays.is_swamped() { 1 } else { ONE_IN };
+            let delays = &cx.disk().delays;
+            let one_in = if delays.is_swamped() || delays.seal() > Some(SLOW_SEAL) { 1 } else { ONE_IN };
             return writers.step_by(one_in).filter_map(|conn| refer(cx, conn, &others)).collect();
         }
         if self.guests.is_empty() || !self.looks.due(cx.now(), LOOK_EVERY) {

@@ -10,7 +10,7 @@ use plait_model::{NodeId, SiteId};
 use plait_protocol::wire::peer::Message;
 use plait_sim::{Client, Conditions, Crash, Shape, Sim, ms, node, noise};
 
-use super::{SOON, THREE, case, open, read};
+use super::{SOON, THREE, case, open, read, unsettled_case};
 
 /// Its first four nodes start with a replica each.
 const SIX: Shape = Shape::of(6);
@@ -188,6 +188,52 @@ fn so_does_one_that_loses_its_processor_in_short_slices() {
         let (last, moved) = last_slow_write(sim, throttle(sim, ms(35), ms(42), 95), ms(25), ms(4000)).await;
         assert!(last < ms(2500), "{last:?}");
         assert_eq!(moved, [4; 6]);
+    });
+}
+
+/// Each node has a writer that puts every 20 ms. Gives the numbers of those that are away from it after each stretch.
+async fn away_after<const N: usize>(sim: &Sim, fault: impl Future, stretches: [u64; N]) -> Vec<Vec<u16>> {
+    let clients = join_all((0..4).map(|number| open(sim, node(0, number)))).await;
+    clients.iter().for_each(Client::locate);
+    clients.iter().for_each(|client| sim.world().report_load(client.beside, 0.2));
+    let write = async |client: &Client, time: u64| {
+        for _ in 0..time / 20 {
+            let name = format!("{}", sim.random(0..1u64 << 60));
+            join(client.put(&name, "x"), sim.sleep(ms(20))).await.0.unwrap();
+        }
+    };
+    let stretches = async {
+        let mut away = Vec::new();
+        for time in stretches {
+            join_all(clients.iter().map(|client| write(client, time))).await;
+            let moved = clients.iter().filter(|it| it.home() != Some(it.beside));
+            away.push(moved.map(|it| it.beside.number).collect());
+        }
+        away
+    };
+    join(stretches, fault).await.0
+}
+
+#[test]
+fn steady_writers_leave_a_node_that_only_lags_and_come_back() {
+    unsettled_case(&[Shape::of(4)], async |sim| {
+        let fault = async {
+            sim.world().change(node(0, 2), |it| it.sync = ms(14));
+            sim.sleep(ms(1500)).await;
+            sim.world().change(node(0, 2), |it| *it = Conditions::default());
+        };
+        assert_eq!(away_after(sim, fault, [1500, 8500]).await, [vec![2], vec![]]);
+    });
+}
+
+#[test]
+fn they_stay_through_one_stall() {
+    unsettled_case(&[Shape::of(4)], async |sim| {
+        let fault = async {
+            sim.sleep(ms(700)).await;
+            throttle_node(sim, node(0, 2), ms(130), ms(130), 1).await
+        };
+        assert_eq!(away_after(sim, fault, [2000]).await, [[0; 0]]);
     });
 }
 

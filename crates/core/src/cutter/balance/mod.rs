@@ -2,18 +2,20 @@
 //!
 //! Machines differ in speed, in disk and in what else they run. Copies of lanes leave at once. Index
 //! replicas leave a machine that stays strained, and sessions one that stays slow. One that is swamped
-//! loses all its copies together, and its sessions if that does not help.
+//! loses all its copies together, and its sessions if that does not help. One that lags loses only its sessions.
 
 mod copies;
+mod laggards;
 mod replicas;
 mod strain;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use plait_model::NodeId;
 use plait_protocol::{Now, ms};
 
+use self::laggards::Laggards;
 use self::replicas::Replicas;
 use self::strain::Strain;
 use super::roster::Roster;
@@ -33,6 +35,10 @@ const MOVES: (f64, Duration) = (3.0, ms(600_000));
 const RELAPSE: Duration = ms(30_000);
 /// That is forgotten once it has kept them for this long.
 const RELAPSES_LAST: Duration = ms(120_000);
+/// A node that lags is shunned for this long at least, so that those who take its writers know to send them back.
+const LAGGARDS_REST: Duration = ms(2000);
+/// That stops once one node in this many is shunned.
+const SHUNNED_ONE_IN: usize = 4;
 
 /// How long trouble must last to count as lasting. By then a node has shed its usual five copies.
 fn patience(cx: &Context) -> Duration {
@@ -67,6 +73,7 @@ pub struct Balancer {
     slow: Spells,
     looks: Every,
     swamped: Spells,
+    laggards: Laggards,
     /// The moves of copies that are not yet forgotten.
     moves: f64,
 }
@@ -74,10 +81,15 @@ pub struct Balancer {
 impl Balancer {
     pub fn tick(&mut self, cx: &Context, roster: &mut Roster) {
         let is_due = self.steps.due(cx.now(), EVERY);
-        let is_needed = || !self.swamped.0.is_empty() || roster.reports().any(|(_, it)| it.is_swamped);
-        if !(is_due || (self.looks.due(cx.now(), LOOK_EVERY) && is_needed())) {
-            return;
+        if is_due || self.looks.due(cx.now(), LOOK_EVERY) {
+            if is_due || !self.swamped.0.is_empty() || roster.reports().any(|(_, it)| it.is_swamped) {
+                self.move_work(cx, roster, is_due);
+            }
+            self.shun(cx, roster);
         }
+    }
+
+    fn move_work(&mut self, cx: &Context, roster: &mut Roster, is_due: bool) {
         let nodes = strain::ranking(cx, roster);
         if is_due {
             tracing::debug!(?nodes, "strains");
@@ -94,14 +106,24 @@ impl Balancer {
             self.moves += copies::step(cx, roster, &nodes, sheds) as f64;
         }
         self.swamped.observe(cx.now(), nodes.iter().filter(|it| it.is_swamped).map(|it| it.node));
+    }
+
+    fn shun(&mut self, cx: &Context, roster: &mut Roster) {
+        let is_listed = |&node: &NodeId| roster.listing(node).is_some_and(|listing| listing.shunned);
+        let listed: BTreeSet<_> = cx.members().filter(is_listed).collect();
+        let room = cx.members().count().div_ceil(SHUNNED_ONE_IN).saturating_sub(listed.len());
+        let (mut laggards, new): (Vec<_>, _) =
+            self.laggards.find(cx, roster).into_iter().partition(is_listed);
+        laggards.extend(new.into_iter().take(room));
         for node in cx.members() {
-            let is_shunned = self.slow.has_lasted(cx.now(), node, patience(cx))
+            let (lags, was_shunned) = (laggards.contains(&node), listed.contains(&node));
+            let is_in_trouble = self.slow.has_lasted(cx.now(), node, patience(cx))
                 || self.swamped.has_lasted(cx.now(), node, RECOVERY);
-            let was_shunned = roster.listing(node).is_some_and(|listing| listing.shunned);
-            if is_shunned {
+            if lags || is_in_trouble {
                 let more = if was_shunned { Duration::ZERO } else { RELAPSE };
                 let hold = self.shunned.get(&node).map_or(Duration::ZERO, |last| last.hold + more);
-                self.shunned.insert(node, Shunning { until: cx.now() + hold, hold });
+                let until = cx.now() + if lags { hold.max(LAGGARDS_REST) } else { hold };
+                self.shunned.insert(node, Shunning { until, hold });
             }
             if self.shunned.get(&node).is_some_and(|it| cx.now() <= it.until) != was_shunned {
                 roster.set_shunned(node, !was_shunned);
