@@ -1,4 +1,4 @@
-# Relieve a swamped node quickly, and ask no second partner
+# Relieve a swamped node quickly
 
 ## The problem
 
@@ -6,6 +6,8 @@ A batch's own sync took 2.4 ms on average, and its seal 7.5 ms, so acknowledgeme
 30 kept its writers waiting for seconds: it lost one copy every 2 s, and its writers only after 10 s, a quarter at a time.
 
 ## Slow moments: nothing was kept
+
+[A rationed third copy](the-tail-of-acknowledgements.md#spare-copies) came later.
 
 Commit `34b84c4` has these trials. All have four batches in flight and no naps. Each cell is one run on 30 two-core
 machines with noisy hosts, and gives the acknowledgement's p50 / p99 in ms.
