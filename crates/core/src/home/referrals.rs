@@ -60,18 +60,6 @@ impl Referrals {
 
     /// Tells some of `writers` to leave, and returns them.
     pub fn tick(&mut self, cx: &mut Context, mut writers: impl Iterator<Item = ConnId>) -> Vec<ConnId> {
-        if *crate::state::beat::MODE == "leave" {
-            let is_away = |node: NodeId| u64::from(node.number) % 5 == crate::state::beat::second() / 3 % 5;
-            if is_away(cx.me()) {
-                let others: Vec<_> = cx.ring(0).map(|(node, _)| node).filter(|&node| !is_away(node) && cx.directory().welcomes_writers(node)).collect();
-                return writers.take(1).filter_map(|conn| match self.guests.get(&conn) {
-                    Some(guest) => send_to(cx, conn, guest.home),
-                    None => refer(cx, conn, &others),
-                }).collect();
-            }
-            let next = writers.find_map(|conn| Some((conn, self.guests.get(&conn).filter(|it| !is_away(it.home))?.home)));
-            return next.and_then(|(conn, home)| send_to(cx, conn, home)).into_iter().collect();
-        }
         if cx.directory().is_shunned(cx.me()) && self.turns.due(cx.now(), EVERY) {
             let others =
                 cx.ring(0).map(|(node, _)| node).filter(|&node| cx.directory().welcomes_writers(node));
@@ -102,7 +90,6 @@ fn refer(cx: &mut Context, conn: ConnId, others: &[NodeId]) -> Option<ConnId> {
 
 fn send_to(cx: &mut Context, conn: ConnId, node: NodeId) -> Option<ConnId> {
     let address = cx.topology().member(node)?.address.clone();
-    tracing::info!(target: "x", "L {}", node.number);
     // A session tries first the node that it heard of last.
     cx.reply(conn, Reply::Joined(vec![address]));
     cx.reply(conn, Reply::Leave);

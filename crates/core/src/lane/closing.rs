@@ -37,11 +37,6 @@ impl InFlight {
     /// are at least a third of the first one's age apart. A slow partner then gets no more than it can do.
     pub fn next(&self) -> Option<Now> {
         let (first, last) = self.made;
-        match crate::state::beat::level(2, 3) {
-            1 => return (self.is_synced && self.count < 16).then_some(last),
-            2 => return Some(last),
-            _ => {}
-        }
         (self.is_synced && self.count < IN_FLIGHT).then(|| last + (last - first) / 2)
     }
 }

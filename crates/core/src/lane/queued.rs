@@ -46,7 +46,7 @@ impl Queued {
 
     /// Those that may be written now.
     pub fn take_due(&mut self, cx: &Context) -> Vec<SecondCopy> {
-        let is_due = |(copy, _): &mut (SecondCopy, Now)| crate::state::beat::level(2, 3) == 2 || cx.disk().holds(copy.lane, &copy.after);
+        let is_due = |(copy, _): &mut (SecondCopy, Now)| cx.disk().holds(copy.lane, &copy.after);
         let due = self.0.extract_if(.., is_due).map(|(copy, _)| copy).collect();
         self.0.retain(|&(_, since)| cx.now() < since + KEPT_FOR);
         due

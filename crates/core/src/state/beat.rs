@@ -12,18 +12,6 @@ pub fn longest_gap(cpu: Cpu) -> Duration {
     ms(1).mul_f64((9.5 / idle_cores.max(1.0).sqrt()).clamp(2.0, 8.0))
 }
 
-pub fn second() -> u64 {
-    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
-}
-
-pub static MODE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X_MODE").unwrap_or_default());
-
-/// The level of a factor in this second.
-pub fn level(factor: u64, levels: u64) -> u64 {
-    let x = (second() * 8 + factor).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    if *MODE == "mix" { ((x ^ (x >> 31)).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 33) % levels } else { 0 }
-}
-
 /// When the next batch may close. Only whole milliseconds of `gap` count, so the beat is steady while it drifts.
 pub fn next_batch(now: Now, gap: Duration) -> Now {
     let (beats, gap) = (now.as_millis().checked_div(gap.as_millis()), gap.as_millis());

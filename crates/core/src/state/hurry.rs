@@ -60,8 +60,6 @@ impl Hurry {
 
     /// Each feed and shipment causes syncs, and the writer's own would queue behind them.
     pub fn make_way(&self, now: Now, pace: Pace) -> Pace {
-        let level = |factor| super::beat::level(factor, 3) as usize;
-        let pace = Pace { batch: [pace.batch, ms(4), ms(9)][level(0)], ship: [pace.ship, ms(40), ms(15)][level(1)], ..pace };
         let least = if self.is_own(now.saturating_sub(BACKGROUND)) { BACKGROUND } else { Duration::ZERO };
         Pace { round: pace.round.max(least), ship: pace.ship.max(least), ..pace }
     }
