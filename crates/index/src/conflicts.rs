@@ -121,13 +121,17 @@ impl Contested {
         if writers.is_empty() {
             *writers = vec![0; self.slots];
         }
-        for (Arrival { name, position, verb, .. }, is_link) in records {
+        // A first pass without branches lets the processor fetch many slots at once.
+        let hashed: Vec<_> =
+            records.map(|record| (xxhash_rust::xxh3::xxh3_64(record.0.name), record)).collect();
+        let place = |hash: u64| hash as u32 as usize % self.slots;
+        std::hint::black_box(hashed.iter().fold(0, |all, (hash, _)| all | writers[place(*hash)]));
+        for (hash, (Arrival { name, position, verb, .. }, is_link)) in hashed {
             if !is_link && matches!(verb, Some(Verb::Delete | Verb::SetAttrs)) {
                 continue;
             }
-            let hash = xxhash_rust::xxh3::xxh3_64(name);
             let (tag, site) = ((hash >> 32) as u32 / (2 * sites), u32::from(position.lane.author().site.0));
-            let slot = &mut writers[hash as u32 as usize % self.slots];
+            let slot = &mut writers[place(hash)];
             let is_known = *slot / (2 * sites) == tag;
             let was_link = is_known && *slot / sites % 2 == 1;
             let has_link = is_link || (was_link && matches!(verb, Some(Verb::ToFile { .. })));

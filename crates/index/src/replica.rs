@@ -13,7 +13,7 @@ use plait_model::ranges::LaneRanges;
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
 use plait_model::{
-    Change, Cut, LaneId, Offset, Path, Position, Retained, Time, View, codec, deep, entry, limits, stored,
+    Change, Cut, LaneId, Offset, Position, Retained, Time, View, codec, deep, entry, limits, path, stored,
 };
 
 use crate::activity::Activity;
@@ -173,7 +173,7 @@ impl Replica {
             } else if let Some((log, user)) = entry.author() {
                 authors::store(&mut rows, entry.container, (lane, log), user);
                 continue;
-            } else if Path::file(entry.path).is_ok() {
+            } else if path::is_of_a_file(entry.path) {
                 key::push_name(&mut key, entry.container, entry.path);
             } else if let (Some((_, short)), None) = (deep::parse_stand_in(entry.path), written) {
                 key::push_short_name(&mut key, entry.container.as_bytes(), short);

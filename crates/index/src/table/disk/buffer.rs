@@ -54,6 +54,8 @@ impl Buffer {
     /// Adds rows to a buffer that weighs less than `full`. Only one thread may call it.
     pub fn insert(&self, rows: &Rows, full: usize) {
         let chunk_weight = full.div_ceil(CHUNKS);
+        // With these at hand, the processor overlaps the misses in the map of names.
+        let probes: Vec<_> = rows.iter().map(|(key, _)| Probe::new(key::name_of(key))).collect();
         let mut buffer = self.0.write();
         if buffer.last_weight == 0 {
             buffer.chunks.push(MemoryTable::holding(Rows::with_capacity(0, chunk_weight)));
@@ -61,9 +63,9 @@ impl Buffer {
         let last = buffer.chunks.len() - 1;
         let chunk = buffer.chunks[last].clone();
         chunk.insert(rows);
-        for (key, _) in rows.iter() {
+        for probe in probes {
             let Chunks { names, earlier, .. } = &mut *buffer;
-            let places = names.entry(Probe::new(key::name_of(key))).or_default();
+            let places = names.entry(probe).or_default();
             earlier.push((places.chunks & 1 << last != 0).then_some(places.latest));
             *places = Places { chunks: places.chunks | 1 << last, latest: earlier.len() as u32 - 1 };
         }
