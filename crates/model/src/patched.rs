@@ -51,9 +51,18 @@ impl<T: HasCuts> Patched<T> {
         Self { rest: value, patches, held }
     }
 
+    pub fn has_cuts(&self) -> bool {
+        !self.patches.is_empty()
+    }
+
     /// The value, with empty cuts.
     pub fn rest(&self) -> &T {
         &self.rest
+    }
+
+    /// The caller must leave its cuts alone.
+    pub fn rest_mut(&mut self) -> &mut T {
+        &mut self.rest
     }
 
     /// The value again, given the same `base`. Its cuts share what they can with that.

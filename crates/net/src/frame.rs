@@ -1,13 +1,15 @@
-//! Messages on a byte stream: a four-byte little-endian length, then that much postcard.
+//! Messages on a byte stream: a four-byte little-endian length, then that much postcard or, for bulk data, raw bytes.
 //!
 //! A node holds thousands of mostly idle connections, so both ends give large buffers back as soon
 //! as they are empty.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice};
 use std::pin::pin;
 use std::task::{Context, Poll};
 
+use bytes::{BufMut, Bytes};
 use plait_model::{bounded, codec, limits};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,6 +26,14 @@ const GATHER: usize = 256 << 10;
 const FORESEEN: usize = 4 << 20;
 /// A message this short cannot decode to much, and an ordinary write is shorter.
 const HARMLESS: usize = limits::BLOCK + (16 << 10);
+/// Raw messages of this size and more are sent from where they are.
+const WORTH_SPARING: usize = 8 << 10;
+/// The most pieces in one write to the socket.
+const SLICES: usize = 64;
+
+fn ended_in_a_message() -> io::Error {
+    io::Error::new(ErrorKind::UnexpectedEof, "the stream ended in a message")
+}
 
 fn too_large(kind: ErrorKind, length: usize) -> io::Error {
     io::Error::new(kind, format!("a message of {length} bytes is over the limit of {}", limits::FRAME))
@@ -60,6 +70,30 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         }
     }
 
+    /// Reads what [`Writer::push_raw`] has sent, straight into memory of its own. It believes the length, so it is only
+    /// for peers that are trusted. Cancelling it leaves the stream in the middle of a message.
+    pub async fn next_raw(&mut self) -> io::Result<Bytes> {
+        while self.announced().is_none() && self.fill().await? {}
+        let length = self.announced().ok_or_else(ended_in_a_message)?;
+        if length > limits::FRAME {
+            return Err(too_large(ErrorKind::InvalidData, length));
+        }
+        let (mut bytes, arrived) = (Vec::with_capacity(length), &self.unread()[HEADER..]);
+        bytes.extend_from_slice(&arrived[..length.min(arrived.len())]);
+        self.start += HEADER + bytes.len();
+        if self.unread().is_empty() {
+            // A buffer that is left full would grow.
+            self.buffer.clear();
+            self.start = 0;
+        }
+        while let missing @ 1.. = length - bytes.len() {
+            if self.source.read_buf(&mut (&mut bytes).limit(missing)).await? == 0 {
+                return Err(ended_in_a_message());
+            }
+        }
+        Ok(bytes.into())
+    }
+
     /// Waits for the next message to begin, and passes over it if it is empty. Says whether it was.
     pub async fn skip_empty(&mut self) -> io::Result<bool> {
         while self.announced().is_none() && self.fill().await? {}
@@ -75,7 +109,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
             // TLS reports a close without its farewell this way. Lengths already reveal truncation.
             Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
             _ if self.unread().is_empty() => Ok(false),
-            _ => Err(io::Error::new(ErrorKind::UnexpectedEof, "the stream ended in a message")),
+            _ => Err(ended_in_a_message()),
         }
     }
 
@@ -135,6 +169,8 @@ impl<R: AsyncRead + Unpin> Reader<R> {
 
 pub struct Writer<W> {
     sink: W,
+    /// What goes before `buffer`: raw messages, and what was pushed before each.
+    ahead: VecDeque<Bytes>,
     buffer: Vec<u8>,
     /// How much of `buffer` the sink has taken.
     sent: usize,
@@ -144,7 +180,7 @@ pub struct Writer<W> {
 
 impl<W: AsyncWrite + Unpin> Writer<W> {
     pub fn new(sink: W) -> Self {
-        Self { sink, buffer: Vec::new(), sent: 0, foreseen: 0 }
+        Self { sink, ahead: VecDeque::new(), buffer: Vec::new(), sent: 0, foreseen: 0 }
     }
 
     /// Adds a message to the next flush. One that is too large is refused, and leaves the stream usable.
@@ -165,9 +201,25 @@ impl<W: AsyncWrite + Unpin> Writer<W> {
         Ok(())
     }
 
+    /// Like [`Self::push`] for bytes that need no encoding, and without copying them.
+    pub fn push_raw(&mut self, bytes: Bytes) -> io::Result<()> {
+        if bytes.len() > limits::FRAME {
+            return Err(too_large(ErrorKind::InvalidInput, bytes.len()));
+        }
+        self.buffer.extend((bytes.len() as u32).to_le_bytes());
+        if bytes.len() < WORTH_SPARING {
+            self.buffer.extend_from_slice(&bytes);
+        } else {
+            self.ahead.extend([Bytes::copy_from_slice(&self.buffer[self.sent..]), bytes]);
+            self.buffer.clear();
+            self.sent = 0;
+        }
+        Ok(())
+    }
+
     /// Bytes pushed and not yet sent.
     pub fn pending(&self) -> usize {
-        self.buffer.len() - self.sent
+        self.ahead.iter().map(Bytes::len).sum::<usize>() + self.buffer.len() - self.sent
     }
 
     /// Whether more should be pushed before the next flush, if there is more.
@@ -177,6 +229,16 @@ impl<W: AsyncWrite + Unpin> Writer<W> {
 
     /// Sends all that was pushed. If it is cancelled, the next call carries on.
     pub async fn flush(&mut self) -> io::Result<()> {
+        while !self.ahead.is_empty() {
+            let slices: Vec<_> = self.ahead.iter().take(SLICES).map(|bytes| IoSlice::new(bytes)).collect();
+            let mut taken @ 1.. = self.sink.write_vectored(&slices).await? else {
+                return Err(ErrorKind::WriteZero.into());
+            };
+            while let Some(whole) = self.ahead.pop_front_if(|bytes| bytes.len() <= taken) {
+                taken -= whole.len();
+            }
+            self.ahead.front_mut().into_iter().for_each(|begun| *begun = begun.slice(taken..));
+        }
         while self.pending() > 0 {
             match self.sink.write(&self.buffer[self.sent..]).await? {
                 0 => return Err(ErrorKind::WriteZero.into()),

@@ -92,3 +92,42 @@ async fn an_oversized_message_is_refused_and_the_others_are_sent() {
     writer.flush().await.unwrap();
     assert_eq!(bytes, encoded(&["before", "after"]).await);
 }
+
+#[tokio::test]
+async fn raw_messages_keep_their_place_among_the_others() {
+    let sizes = [0, 1, 8187, 8188, 8191, 8192, 70_000, 5, 3 << 20].into_iter().chain([9000; 100]);
+    let raw: Vec<Bytes> = sizes.map(|size| (size..2 * size).map(|at| (at % 251) as u8).collect()).collect();
+    for (width, at_once) in [(7, 1), (4096, 2), (100_000, 200), (8 << 20, 200)] {
+        let (near, far) = duplex(width);
+        let send = async {
+            let mut writer = Writer::new(near);
+            for group in raw.chunks(at_once) {
+                for bytes in group {
+                    writer.push_raw(bytes.clone()).unwrap();
+                    writer.push(&bytes.len()).unwrap();
+                    // A flush that is cancelled half way.
+                    _ = (at_once == 2).then(|| writer.flush().now_or_never());
+                }
+                writer.flush().await.unwrap();
+                assert_eq!(writer.pending(), 0);
+            }
+        };
+        let receive = async {
+            let mut reader = Reader::new(far);
+            for bytes in &raw {
+                assert!(reader.next_raw().await.unwrap() == bytes, "width {width}");
+                assert_eq!(reader.next().await.unwrap(), Some(bytes.len()));
+            }
+            assert_eq!(reader.next_raw().await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+        };
+        tokio::join!(send, receive);
+    }
+}
+
+#[tokio::test]
+async fn a_raw_message_that_is_cut_short_or_too_long_is_an_error() {
+    for (length, kind) in [(9, ErrorKind::UnexpectedEof), (u32::MAX, ErrorKind::InvalidData)] {
+        let bytes = [&length.to_le_bytes()[..], b"short"].concat();
+        assert_eq!(Reader::new(&bytes[..]).next_raw().await.unwrap_err().kind(), kind);
+    }
+}

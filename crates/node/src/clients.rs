@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::crowd::Place;
 use crate::descriptors::Descriptors;
+use crate::forwarder::Forwarder;
 use crate::gathering::Source;
 use crate::metrics::{COUNTERS, Meter};
 use crate::naps::Caller;
@@ -78,6 +79,7 @@ async fn converse(
     let (mut inputs, mut waits, mut container) = (Vec::new(), 0, shared.container(conn));
     let (mut place, mut calls) = (Place::default(), 0u64);
     let (naps, mut caller) = (&shared.threads.naps, Caller::default());
+    let mut forwarder = Forwarder::new(shared, conn);
     let mut source = Source::new(&shared.gathering, stream);
     loop {
         tokio::select! {
@@ -99,7 +101,7 @@ async fn converse(
                     shared.sent(conn, held);
                 }
                 caller.answered(Instant::now());
-                (paused, waits) = (paused && shared.handle_from(conn, []), 0);
+                (paused, waits) = (paused && forwarder.pass(&mut inputs).await, 0);
             }
             request = input.next(), if !paused => {
                 request.iter().flatten().for_each(|request| place.follow(container.as_ref(), request));
@@ -115,7 +117,7 @@ async fn converse(
                 let now = Instant::now();
                 caller.asked(naps, now);
                 if matches!(first, Request::Write(_)) {
-                    if !source.is_gathered() && shared.gathering.gap().is_some() {
+                    if !source.is_gathered() && shared.gathering.allows_naps(shared.threads.is_on_main()) {
                         naps.note_write(now);
                     }
                     calls = 0;
@@ -139,7 +141,7 @@ async fn converse(
                     }
                     next = if count < BURST { input.buffered()? } else { None };
                 }
-                (paused, waits) = (!inputs.is_empty() && shared.handle_from(conn, inputs.drain(..)), 0);
+                (paused, waits) = (!inputs.is_empty() && forwarder.pass(&mut inputs).await, 0);
                 source.review(now, shared.threads.is_on_main());
                 container = container.or_else(|| shared.container(conn));
                 if output.pending() > 0 {
@@ -149,7 +151,7 @@ async fn converse(
             }
             () = source.look(), if !paused => source.review(Instant::now(), shared.threads.is_on_main()),
             () = async { sleep(PAUSE).await }, if paused => {
-                (paused, waits) = (shared.handle_from(conn, []), waits + 1);
+                (paused, waits) = (forwarder.pass(&mut inputs).await, waits + 1);
                 // A client that heard nothing for this long has left, and its farewell is behind unread requests.
                 if paused && PAUSE * waits > DEAD {
                     return Err(io::ErrorKind::TimedOut.into());

@@ -36,6 +36,12 @@ impl Gathering {
         Some(Duration::from_micros(self.gap_us.load(Relaxed))).filter(|&gap| gap >= LEAST_GAP)
     }
 
+    /// Whether batches are far enough apart for a thread's [naps](crate::naps). An acknowledgement passes the main thread
+    /// more often than another.
+    pub fn allows_naps(&self, is_on_main: bool) -> bool {
+        Duration::from_micros(self.gap_us.load(Relaxed)) >= if is_on_main { LEAST_GAP } else { LEAST_GAP / 2 }
+    }
+
     pub fn has_writers(&self) -> bool {
         self.looks.receiver_count() > 0
     }

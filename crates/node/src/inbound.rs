@@ -23,7 +23,7 @@ use crate::metrics::{self, COUNTERS};
 use crate::naps::Caller;
 use crate::shared::Shared;
 use crate::threads::{Kind, Seat};
-use crate::{clients, crowd, gateway, sides, version};
+use crate::{clients, crowd, gateway, runs, sides, version};
 
 pub async fn accept(shared: Arc<Shared>, listener: TcpListener, own: Identity, descriptors: Descriptors) {
     loop {
@@ -244,14 +244,24 @@ async fn take_messages(
             caller.asked(&shared.threads.naps, Instant::now());
             caller.answered(Instant::now());
         }
-        // Other sites' lanes come only by the bulk channel.
-        seat.take_if(|_| matches!(frame.outline(), Message::Copy { run, .. } if run.lane.author() != node));
-        frames.push(frame);
-        while let Some(frame) = input.buffered()? {
-            frames.push(frame);
+        if let Message::Copy { run, .. } = frame.outline() {
+            // Other sites' lanes come only by the bulk channel.
+            seat.take_if(|_| run.lane.author() != node);
+            seat.iter().for_each(|seat| seat.note_own_copies());
         }
-        frames.iter().for_each(&look_at);
-        shared.handle_frames(node, &mut patcher, frames.drain(..));
+        let mut next = Some(frame);
+        while let Some(mut frame) = next {
+            look_at(&frame);
+            if let Some(run) = frame.run_mut() {
+                // Its batches may take long to come.
+                shared.take_frames(node, &mut patcher, &mut frames);
+                runs::complete(&mut input, run).await?;
+                seat.iter().for_each(|_| shared.threads.count_own_copy(frame.outline().weight()));
+            }
+            frames.push(frame);
+            next = input.buffered()?;
+        }
+        shared.take_frames(node, &mut patcher, &mut frames);
     }
     Ok(())
 }

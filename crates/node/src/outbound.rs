@@ -20,10 +20,10 @@ use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
-use crate::gateway;
 use crate::metrics::COUNTERS;
 use crate::router::{Hop, Router};
 use crate::threads::Threads;
+use crate::{gateway, runs};
 
 /// More than any stream's window.
 const MOST_QUEUED: usize = 80 << 20;
@@ -122,6 +122,9 @@ impl Peers {
         if channel == Channel::Bulk && matches!(message, Message::Fetched { .. }) && self.is_crowded(to) {
             return;
         }
+        if matches!(channel, Channel::Own { .. }) {
+            threads.count_own_copy(message.weight());
+        }
         let open = || Link::open(&self.sender, threads, to, channel);
         // After a machine's reset, the link may lead to its dead process for longer than the new one waits for this.
         if let Message::Tails(answer @ Tails::Copied { .. }) = &message {
@@ -212,7 +215,7 @@ async fn send_all(
                     if let Some(greeting) = queue.new_greeting() {
                         patcher.send(greeting, |frame| output.push(frame))?;
                     }
-                    patcher.send(message, |frame| output.push(frame))
+                    runs::push(&mut output, &mut patcher, message)?
                 }
             };
             if let Err(error) = pushed {

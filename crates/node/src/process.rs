@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock, Weak, mpsc};
 use std::time::Duration;
 
-use plait_core::{Input, Setup};
+use plait_core::Setup;
 use plait_model::topology::ZoneId;
 use plait_model::{NodeId, SiteId, Topology};
 use plait_net::config::NodeConfig;
@@ -68,7 +68,7 @@ impl Process {
         let report = move |outcome| {
             metrics::COUNTERS.count_disk(&outcome);
             if let Some(node) = node.upgrade() {
-                node.handle([Input::Disk(outcome)]);
+                node.take_outcome(outcome);
             }
         };
         let (store, mut disk) = Store::open(dir, &upgrade::owner(config), options, report)?;

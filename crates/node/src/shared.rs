@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use plait_core::{Clocks, ConnId, Input, Node, Output, Principal, Setup, Vitals};
 use plait_model::access::Policy;
-use plait_model::disk::Job;
+use plait_model::disk::{Job, Outcome};
 use plait_model::topology::ZoneId;
 use plait_model::{Container, NodeId, ShardId};
 use plait_net::tls::Identity;
@@ -21,6 +21,7 @@ use tokio::sync::{Notify, mpsc, watch};
 
 use crate::audit::AuditLog;
 use crate::gathering::Gathering;
+use crate::inbox::{self, Duty, Inbox, Item};
 use crate::lookups::Turns;
 use crate::outbound::Peers;
 use crate::process::Process;
@@ -47,6 +48,8 @@ struct Core {
     /// When the timer task knows the node to be due.
     alarm: Now,
     stopped: bool,
+    /// The list that is traded with the inbox.
+    items: Vec<Item>,
 }
 
 /// Work that is done outside the lock, and may give an input at once.
@@ -85,6 +88,7 @@ pub struct Shared {
     lookups: Handle,
     turns: Turns<Lookup>,
     pub gathering: Gathering,
+    pub inbox: Inbox,
     pub epoch: Instant,
     /// The node is due earlier than the timer task thinks.
     pub due: Notify,
@@ -116,6 +120,7 @@ impl Shared {
             last_conn: 0,
             alarm: Now::ZERO,
             stopped: false,
+            items: Vec::new(),
         };
         Arc::new(Self {
             core: Mutex::new(core),
@@ -132,6 +137,7 @@ impl Shared {
             lookups: lookups.clone(),
             turns: Turns::new(*lookup_threads),
             gathering: Gathering::default(),
+            inbox: Inbox::default(),
             epoch,
             due: Notify::new(),
             halt: halt.clone(),
@@ -146,15 +152,37 @@ impl Shared {
         self.step(|core, clocks| inputs.into_iter().for_each(|input| core.node.handle(clocks, input)));
     }
 
-    /// Handles the next messages of the connection that `patcher` is an end of.
-    pub fn handle_frames(
-        self: &Arc<Self>,
-        from: NodeId,
-        patcher: &mut Patcher,
-        frames: impl Iterator<Item = Frame>,
-    ) {
+    /// Leaves items in the [inbox](Inbox::add), for a thread that [should](Threads::should_post).
+    pub fn post(self: &Arc<Self>, items: impl IntoIterator<Item = Item>, may_wait: bool) {
+        match self.inbox.add(items, may_wait) {
+            Duty::None => {}
+            Duty::WakeMain => self.due.notify_one(),
+            Duty::TakeLock => self.handle([]),
+        }
+    }
+
+    /// The store counts on the node to have heard of all outcomes but syncs when this returns.
+    pub fn take_outcome(self: &Arc<Self>, outcome: Outcome) {
+        match outcome {
+            Outcome::Synced { .. } if self.threads.should_post() => {
+                self.post([Item::Input(Input::Disk(outcome))], false)
+            }
+            _ => self.handle([Input::Disk(outcome)]),
+        }
+    }
+
+    /// Takes all `frames`, which are the next of the connection that `patcher` is an end of.
+    pub fn take_frames(self: &Arc<Self>, from: NodeId, patcher: &mut Patcher, frames: &mut Vec<Frame>) {
+        if frames.is_empty() {
+            return;
+        } else if self.threads.should_post() && frames.iter().all(Frame::is_plain) {
+            let open = |frame| Item::Input(Input::Peer(from, patcher.open_alone(frame)));
+            return self.post(frames.drain(..).map(open), false);
+        }
         self.step(|Core { node, .. }, clocks| {
-            frames.for_each(|frame| node.handle(clocks, Input::Peer(from, patcher.open(frame, node.known()))))
+            for frame in frames.drain(..) {
+                node.handle(clocks, Input::Peer(from, patcher.open(frame, node.known())));
+            }
         });
     }
 
@@ -322,6 +350,8 @@ impl Shared {
         let mut guard = self.core();
         let core = &mut *guard;
         let began = clocks(self.epoch);
+        self.inbox.take(&mut core.items);
+        inbox::deliver(core.items.drain(..), &mut core.node, began);
         let (result, mut errands) = (act(core, began), Vec::new());
         while let done = self.route(core, &mut errands)
             && !done.is_empty()

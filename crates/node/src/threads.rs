@@ -1,15 +1,22 @@
 //! The threads that serve connections, each with a runtime of its own.
 //!
-//! Waking a thread costs as much as a small write's whole work, so the main thread does everything until
-//! it is busy. Connections then move to as few spare threads as will do, and come back when the load falls. What an
-//! acknowledgement passes through never moves: the timer, the site's prompt links and the first few
-//! clients, unless they only read. Links with bulk data stay off the main thread at any load, since each of their
-//! messages would hold it for long.
+//! Waking a thread costs as much as a small write's whole work, so the main thread does all that it can until it is busy.
+//! Three groups of other threads relieve it, each with as few as will do:
+//!
+//! - Links with bulk data are on theirs at any load, since each of their messages would hold the main thread for long.
+//! - The links that carry second copies for acknowledgements move to theirs when they carry many bytes.
+//! - Clients move to the spare threads when the main one is busy all the same, but for the first few that write.
+//!
+//! The timer and the site's other links never move. Once anything else has, the main thread runs the node's state machine
+//! for the others, which leave their inputs in its [inbox](crate::inbox).
 
+mod width;
+
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -21,6 +28,7 @@ use plait_protocol::wire::peer::Channel;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use self::width::{LinkWidth, Width};
 use crate::naps::Naps;
 use crate::vigil::Vigil;
 
@@ -29,69 +37,73 @@ const RESOLVERS: usize = 128;
 /// Clients that stay on the main thread.
 const SEATS: usize = 4;
 const PERIOD: Duration = Duration::from_millis(100);
-/// Connections leave the main thread when it has been busy for this share of a period.
-const SPREAD_ABOVE: f64 = 0.7;
-/// They take one more spare thread when those that they have were this busy, and give one up when the rest would
-/// have been below [`SPREAD_ABOVE`].
-const WIDEN_ABOVE: f64 = 0.9;
-/// A thread is given up after this many such periods in a row.
-const CALM_PERIODS: u32 = 10;
-/// A thread that polls takes a whole processor, and none polls once the machine is full. So after polling on a
-/// machine that is this busy, a node keeps to two spare threads for this many periods.
-const CRAMPED: (f64, u32) = (0.75, 20);
+/// Bulk links get a thread for each such share of one that they use. It is low because a few links carry most bytes.
+const BULK_LOAD: f64 = 0.4;
+/// Own copies leave the main thread above this many bytes a second, which take a tenth of it.
+const MANY_COPIED: f64 = 70e6;
 
-/// How many spare threads are in use. One alone would only add wake-ups, so there are two at first.
-#[derive(Default)]
-struct Width {
-    spare: usize,
-    calm: u32,
-    /// For how many more periods.
-    cramped: u32,
-}
-
-impl Width {
-    fn note_polling(&mut self, machine: f64) {
-        if machine > CRAMPED.0 {
-            (self.spare, self.cramped) = (self.spare.min(2), CRAMPED.1);
-        }
-    }
-
-    /// `busy` is how many threads' worth of work the last period had.
-    fn adjust(&mut self, busy: f64, most: usize) {
-        let most = if self.cramped > 0 { most.min(2) } else { most };
-        self.cramped = self.cramped.saturating_sub(1);
-        let (fewer, more) =
-            (if self.spare > 2 { self.spare - 1 } else { 0 }, (self.spare + 1).max(2).min(most));
-        let full = if self.spare == 0 { SPREAD_ABOVE } else { WIDEN_ABOVE * self.spare as f64 };
-        self.calm = if busy < SPREAD_ABOVE * fewer.max(1) as f64 { self.calm + 1 } else { 0 };
-        if busy > full {
-            self.spare = more;
-        } else if self.calm == CALM_PERIODS {
-            (self.spare, self.calm) = (fewer, 0);
-        }
-    }
+thread_local! {
+    static IS_MAIN: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Keeps a connection on the main thread, for as long as that holds it.
 pub type Seat = Arc<Permit>;
-/// Only clients' seats are counted.
-type Permit = Option<OwnedSemaphorePermit>;
+
+#[derive(Default)]
+pub struct Permit {
+    /// Only clients' seats are counted.
+    _count: Option<OwnedSemaphorePermit>,
+    has_own_copies: AtomicBool,
+}
+
+impl Permit {
+    /// The connection is of [`Kind::OwnCopies`] from now on.
+    pub fn note_own_copies(&self) {
+        self.has_own_copies.store(true, Relaxed);
+    }
+}
 
 /// Each kind of task is dealt out to the threads on its own, since they differ in weight.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
     Client,
     Helper,
     /// A link between sites, or one that carries bulk data within the site.
     Bulk,
+    /// A link with the second copies of its sender's own lanes.
+    OwnCopies,
     Other,
+}
+
+struct Group {
+    threads: Vec<Handle>,
+    /// How many of them are in use.
+    width: Arc<AtomicUsize>,
+}
+
+impl Group {
+    fn width(&self) -> usize {
+        self.width.load(Relaxed).min(self.threads.len())
+    }
+
+    fn worked(&self) -> Duration {
+        self.threads.iter().map(worked).sum()
+    }
+}
+
+/// A runtime counts naps and polling as work.
+fn worked(thread: &Handle) -> Duration {
+    thread.metrics().worker_total_busy_duration(0)
 }
 
 struct Runtimes {
     main: Handle,
-    spare: Vec<Handle>,
-    turns: [AtomicUsize; 4],
-    width: Arc<AtomicUsize>,
+    spare: Group,
+    bulk: Group,
+    copies: Group,
+    turns: [AtomicUsize; 5],
+    /// Of own copies, both ways, in this period.
+    copied_bytes: AtomicUsize,
 }
 
 impl Runtimes {
@@ -102,10 +114,12 @@ impl Runtimes {
         mut task: Pin<Box<dyn Future<Output = ()> + Send>>,
         seat: Weak<Permit>,
     ) {
-        let width = self.width_for(kind, &seat);
-        let turn = self.turns[kind as usize].fetch_add(1, Relaxed).checked_rem(width);
-        turn.map_or(&self.main, |turn| &self.spare[turn]).clone().spawn(async move {
-            let moves = poll_fn(|cx| match self.width_for(kind, &seat) == width {
+        let choice = self.choice(kind, &seat);
+        let thread = choice.map_or(&self.main, |(kind, width)| {
+            &self.group(kind).threads[self.turns[kind as usize].fetch_add(1, Relaxed) % width]
+        });
+        thread.clone().spawn(async move {
+            let moves = poll_fn(|cx| match self.choice(kind, &seat) == choice {
                 true => task.as_mut().poll(cx).map(|()| false),
                 false => Poll::Ready(true),
             });
@@ -115,35 +129,46 @@ impl Runtimes {
         });
     }
 
-    fn width_for(&self, kind: Kind, seat: &Weak<Permit>) -> usize {
-        let least = usize::from(matches!(kind, Kind::Bulk)).min(self.spare.len());
-        if seat.strong_count() > 0 { 0 } else { self.width.load(Relaxed).max(least) }
+    fn group(&self, kind: Kind) -> &Group {
+        match kind {
+            Kind::Bulk => &self.bulk,
+            Kind::OwnCopies => &self.copies,
+            _ => &self.spare,
+        }
+    }
+
+    /// What a task counts as, and among how many threads such are dealt out. `None` for the main thread.
+    fn choice(&self, kind: Kind, seat: &Weak<Permit>) -> Option<(Kind, usize)> {
+        let kind = match seat.upgrade() {
+            Some(seat) => seat.has_own_copies.load(Relaxed).then_some(Kind::OwnCopies)?,
+            None => kind,
+        };
+        Some((kind, self.group(kind).width())).filter(|&(_, width)| width > 0)
     }
 
     async fn follow_load(self: Arc<Self>, naps: Arc<Naps>, vigil: Arc<Vigil>) {
-        // A runtime counts naps and polling as work.
-        let (mut width, idle) = (Width::default(), || naps.total() + vigil.total());
-        let busy = || -> Duration {
-            self.spare
-                .iter()
-                .chain([&self.main])
-                .map(|each| each.metrics().worker_total_busy_duration(0))
-                .sum()
-        };
-        let bulk = || self.spare[0].metrics().worker_total_busy_duration(0);
+        let (mut spare, mut bulk, mut copies) =
+            (Width::default(), LinkWidth::default(), LinkWidth::default());
+        let times =
+            || [worked(&self.main) + self.spare.worked(), naps.total(), vigil.total(), self.bulk.worked()];
         loop {
-            let (began, before, idled, polled) = (Instant::now(), busy(), idle(), vigil.total());
-            let bulk_before = bulk();
+            let (began, before) = (Instant::now(), times());
             tokio::time::sleep(PERIOD).await;
-            if vigil.total() > polled {
-                width.note_polling(vigil.machine());
+            let (period, after) = (began.elapsed(), times());
+            let [busy, napped, polled, on_bulk] =
+                std::array::from_fn(|at| (after[at] - before[at]).div_duration_f64(period));
+            if polled > 0.0 {
+                spare.note_polling(vigil.machine());
             }
-            let worked = (busy() - before).saturating_sub(idle() - idled);
-            // Until connections spread, the main thread and that of the bulk links each have to keep up alone.
-            let apart = if width.spare == 0 { worked.min(bulk() - bulk_before) } else { Duration::ZERO };
-            let worked = apart.max(worked - apart);
-            width.adjust(worked.div_duration_f64(began.elapsed()), self.spare.len());
-            self.width.store(width.spare, Relaxed);
+            spare.adjust(busy - napped - polled, self.spare.threads.len());
+            bulk.adjust(|times| 1 + (times * on_bulk / BULK_LOAD) as usize);
+            let copied = self.copied_bytes.swap(0, Relaxed) as f64 / period.as_secs_f64();
+            copies.adjust(|times| if times * copied > MANY_COPIED { self.copies.threads.len() } else { 0 });
+            for (group, width) in
+                [(&self.spare, spare.spare), (&self.bulk, bulk.threads), (&self.copies, copies.threads)]
+            {
+                group.width.store(width, Relaxed);
+            }
         }
     }
 }
@@ -157,42 +182,71 @@ pub struct Threads {
 }
 
 impl Threads {
-    /// The caller runs the main runtime. The spare ones, which come last, run by themselves.
+    /// The calling thread runs the main runtime. The others, which come last, run by themselves. Up to `count` threads
+    /// serve clients. If that is one, it serves the links too.
     pub fn start(site: SiteId, count: usize) -> io::Result<(Self, Runtime, Vec<Runtime>)> {
-        let naps = Arc::new(Naps::new(Instant::now()));
-        let width = Arc::new(AtomicUsize::new(0));
-        let build = |builder: &mut Builder, is_main: bool| {
-            let (naps, woke, width) = (naps.clone(), Mutex::new(Instant::now()), width.clone());
+        IS_MAIN.set(true);
+        let (naps, spread) = (Arc::new(Naps::new(Instant::now())), Arc::new(AtomicUsize::new(0)));
+        // Only the threads that have the clients nap.
+        let nap = |builder: &mut Builder, is_main: bool| {
+            let (naps, woke, spread) = (naps.clone(), Mutex::new(Instant::now()), spread.clone());
             builder.on_thread_park(move || {
-                if is_main || width.load(Relaxed) > 0 {
+                if is_main == (spread.load(Relaxed) == 0) {
                     naps.take(&mut woke.lock());
                 }
             });
-            builder.enable_all().max_blocking_threads(RESOLVERS).build()
         };
-        let main = build(&mut Builder::new_current_thread(), true)?;
-        let spare = (1..count)
-            .map(|_| build(Builder::new_multi_thread().worker_threads(1).thread_name("plait-spare"), false));
-        let spare = spare.collect::<io::Result<Vec<_>>>()?;
+        let build = |builder: &mut Builder| builder.enable_all().max_blocking_threads(RESOLVERS).build();
+        let (mut main, mut others) = (Builder::new_current_thread(), Vec::new());
+        nap(&mut main, true);
+        let main = build(&mut main)?;
+        let mut group = |name, count, width: Arc<AtomicUsize>| -> io::Result<Group> {
+            let start = |_| {
+                let mut builder = Builder::new_multi_thread();
+                if Arc::ptr_eq(&width, &spread) {
+                    nap(&mut builder, false);
+                }
+                let runtime = build(builder.worker_threads(1).thread_name(name))?;
+                Ok(others.push_mut(runtime).handle().clone())
+            };
+            Ok(Group { threads: (0..count).map(start).collect::<io::Result<_>>()?, width })
+        };
         let runtimes = Arc::new(Runtimes {
             main: main.handle().clone(),
-            spare: spare.iter().map(|runtime| runtime.handle().clone()).collect(),
+            spare: group("plait-spare", count - 1, spread.clone())?,
+            bulk: group("plait-bulk", (2 * count).saturating_sub(4).max(count - 1), Arc::new(1.into()))?,
+            copies: group("plait-copies", (count - 1).min(2), Arc::default())?,
             turns: Default::default(),
-            width,
+            copied_bytes: 0.into(),
         });
         let vigil = Arc::<Vigil>::default();
-        if !spare.is_empty() {
+        if !others.is_empty() {
             main.spawn(runtimes.clone().follow_load(naps.clone(), vigil.clone()));
         }
-        Ok((Self { site, runtimes, seats: Arc::new(Semaphore::new(SEATS)), naps, vigil }, main, spare))
+        Ok((Self { site, runtimes, seats: Arc::new(Semaphore::new(SEATS)), naps, vigil }, main, others))
     }
 
     pub fn has_spare(&self) -> bool {
-        !self.runtimes.spare.is_empty()
+        !self.runtimes.spare.threads.is_empty()
     }
 
     pub fn is_on_main(&self) -> bool {
-        Handle::current().id() == self.runtimes.main.id()
+        IS_MAIN.get()
+    }
+
+    /// Whether the spare threads have the clients.
+    pub fn is_spread(&self) -> bool {
+        self.runtimes.spare.width() > 0
+    }
+
+    /// Whether the calling thread should leave its inputs in the inbox. At a quiet node, that would only add a wake-up.
+    pub fn should_post(&self) -> bool {
+        !self.is_on_main() && (self.is_spread() || self.runtimes.copies.width() > 0)
+    }
+
+    /// Counts bytes that pass a link of [`Kind::OwnCopies`].
+    pub fn count_own_copy(&self, bytes: usize) {
+        self.runtimes.copied_bytes.fetch_add(bytes, Relaxed);
     }
 
     /// Starts a task that moves between threads with the load.
@@ -207,7 +261,7 @@ impl Threads {
     pub fn spawn_link(&self, to: NodeId, channel: Channel, task: impl Future<Output = ()> + Send + 'static) {
         match channel {
             _ if to.site != self.site || channel == Channel::Bulk => self.spawn_as(Kind::Bulk, task),
-            Channel::Own { bulk: true } => self.spawn(task),
+            Channel::Own { .. } => self.spawn_as(Kind::OwnCopies, task),
             _ => drop(self.runtimes.main.spawn(task)),
         }
     }
@@ -217,19 +271,15 @@ impl Threads {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        match peer {
-            Peer::Node(node) if node.site == self.site => {
-                let seat = Arc::new(None);
-                let held = Arc::downgrade(&seat);
-                self.runtimes.clone().place(Kind::Bulk, Box::pin(task(Some(seat))), held);
-            }
-            Peer::Node(_) => self.spawn_as(Kind::Bulk, task(None)),
+        let (kind, seat) = match peer {
+            Peer::Node(node) => (Kind::Bulk, (node.site == self.site).then(Seat::default)),
             Peer::Client { .. } => {
-                let seat = self.seats.clone().try_acquire_owned().ok().map(|it| Arc::new(Some(it)));
-                let held = seat.as_ref().map_or_else(Weak::new, Arc::downgrade);
-                self.runtimes.clone().place(Kind::Client, Box::pin(task(seat)), held);
+                let count = self.seats.clone().try_acquire_owned().ok();
+                (Kind::Client, count.map(|it| Arc::new(Permit { _count: Some(it), ..Permit::default() })))
             }
-        }
+        };
+        let held = seat.as_ref().map_or_else(Weak::new, Arc::downgrade);
+        self.runtimes.clone().place(kind, Box::pin(task(seat)), held);
     }
 }
 
@@ -251,36 +301,6 @@ mod tests {
     use std::thread;
 
     use super::*;
-
-    #[test]
-    fn threads_are_taken_as_the_others_fill_and_given_up_slowly() {
-        let mut width = Width::default();
-        let mut after = |busy, periods| {
-            (0..periods).for_each(|_| width.adjust(busy, 4));
-            width.spare
-        };
-        assert_eq!(
-            [after(0.6, 50), after(1.0, 1), after(1.7, 50), after(2.5, 50), after(9.0, 50)],
-            [0, 2, 2, 3, 4]
-        );
-        assert_eq!([after(1.5, 9), after(1.5, 50), after(0.8, 50), after(0.1, 10)], [4, 3, 2, 0]);
-    }
-
-    #[test]
-    fn a_node_that_polls_on_a_busy_machine_keeps_to_two_spare_threads_for_a_while() {
-        let mut width = Width::default();
-        let mut after = |polled_at: Option<f64>, periods| {
-            for _ in 0..periods {
-                polled_at.inspect(|&machine| width.note_polling(machine));
-                width.adjust(9.0, 4);
-            }
-            width.spare
-        };
-        assert_eq!(
-            [after(Some(0.5), 5), after(Some(0.8), 1), after(None, 10), after(None, 20)],
-            [4, 2, 2, 4]
-        );
-    }
 
     #[test]
     fn a_busy_task_moves_to_a_spare_thread_and_back_when_it_calms_down() {

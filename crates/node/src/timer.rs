@@ -24,7 +24,13 @@ pub async fn keep_time(shared: Arc<Shared>) {
         gathering.set_gap(batch_gap);
         next_look = next_batch(now, batch_gap.max(LEAST_GAP));
         // The next look is soon enough for every other timer, and saves each its own wake-up.
-        let deadline = (shared.epoch + if gathering.has_writers() { next_look } else { alarm }).into();
+        let mut deadline = if gathering.has_writers() { next_look } else { alarm };
+        let beat = next_batch(now, batch_gap);
+        let watches = beat > now && shared.threads.is_spread();
+        if shared.inbox.set_watched(watches) || watches {
+            deadline = deadline.min(beat);
+        }
+        let deadline = (shared.epoch + deadline).into();
         if sleep.deadline() != deadline {
             sleep.as_mut().reset(deadline);
         }

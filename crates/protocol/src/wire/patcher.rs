@@ -14,7 +14,7 @@ use plait_model::{Cut, LaneId, NodeId, Ranges, codec};
 use serde::{Deserialize, Serialize};
 
 use super::floor::{Account, Revision};
-use super::peer::{CutRef, Errand, Message};
+use super::peer::{CutRef, Errand, Message, Run};
 use super::round::{Card, ToCutter, ToVoter};
 
 /// A message as it crosses a connection.
@@ -29,6 +29,15 @@ impl Frame {
     /// The message, without what is patched.
     pub fn outline(&self) -> &Message {
         self.message.rest()
+    }
+
+    pub fn run_mut(&mut self) -> Option<&mut Run> {
+        self.message.rest_mut().run_mut()
+    }
+
+    /// Whether it has no cuts, so that [`Patcher::open_alone`] is as good as [`Patcher::open`].
+    pub fn is_plain(&self) -> bool {
+        !self.message.has_cuts()
     }
 }
 
@@ -83,6 +92,11 @@ impl Patcher {
     /// The message that was sent. Its cuts share what they can with the receiver's `own`.
     pub fn open(&mut self, frame: Frame, own: &Cut) -> Message {
         self.seen.share_with(own);
+        self.open_alone(frame)
+    }
+
+    /// Likewise, for a receiver that does not have its own cut at hand.
+    pub fn open_alone(&mut self, frame: Frame) -> Message {
         let (mut message, nothing) = (frame.message.open(&self.seen), Layered::default());
         message.each_cut(&mut |cut| self.note(cut));
         let restore = |((node, card), patch): ((_, &mut Card), _)| {
