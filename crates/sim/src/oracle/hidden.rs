@@ -58,6 +58,31 @@ impl Hidden {
 }
 
 impl Oracle {
+    /// Whether a path's write with this number showed and was overwritten at some floor. It could then be freed before
+    /// what makes it void arrived.
+    fn is_spent(&self, path: &Path, at: usize) -> bool {
+        let writes = self.files.writes(path);
+        let (key, id, Some(effect @ Effect::ToFile(..))) = writes[at] else { return false };
+        self.floors.all.iter().any(|floor| {
+            let (floor, mut later) = (self.within_at(floor, path), writes[at + 1..].iter());
+            floor.has(id)
+                && later.any(|&(_, op, it)| floor.has(op) && it.is_none_or(|it| overwrites(it, effect)))
+                && !self.files.is_void(path, &floor, key, id)
+        })
+    }
+
+    /// Comes before a declared loss, which can make such a write void at every floor.
+    pub(super) fn note_spent_writes(&mut self) {
+        for path in self.files.at_or_below(&Path::default()).cloned().collect::<Vec<_>>() {
+            let ids: Vec<_> = self.files.writes(&path).iter().map(|&(_, id, _)| id).collect();
+            for (at, id) in ids.into_iter().enumerate() {
+                if self.is_spent(&path, at) {
+                    self.spent.insert(id);
+                }
+            }
+        }
+    }
+
     /// Whether it was written at a site that was destroyed, and no other has its bytes.
     fn went_with_its_site(&self, op: OpId) -> bool {
         let records = self.history.ops[op].attempts.iter().flat_map(|it| &it.records);
@@ -88,15 +113,7 @@ impl Oracle {
                         !placed.has(id) && !later.any(|&(_, op, it)| shown.has(op) && is_changed(it));
                     // A rename that had not seen it may have taken away the rewrite that it lost to.
                     let applies = || self.files.state_at(path, &shown).writers().any(|op| op == id);
-                    // It showed, was overwritten and could be freed before what makes it void arrived.
-                    let was_spent = || {
-                        self.floors.all.iter().any(|floor| {
-                            let floor = self.within_at(floor, path);
-                            floor.has(id)
-                                && !self.files.is_void(path, &floor, key, id)
-                                && writes[at + 1..].iter().any(|&(_, op, it)| floor.has(op) && is_changed(it))
-                        })
-                    };
+                    let was_spent = || self.spent.contains(&id) || self.is_spent(path, at);
                     let is_void = matches!(effect, Effect::ToFile(..))
                         && (is_missed
                             || (self.files.is_void(path, &shown, key, id) && !applies() && !was_spent()));

@@ -78,6 +78,8 @@ pub struct Oracle {
     has_ended_lanes: bool,
     /// The paths at which someone has dismissed a lost write.
     dismissed: BTreeSet<Path>,
+    /// The writes through open files that could be freed before the last declared loss.
+    spent: BTreeSet<history::OpId>,
 }
 
 impl Oracle {
@@ -100,6 +102,7 @@ impl Oracle {
             self.swap_disk(node, None);
         }
         if topology.lost.len() > self.lost.len() {
+            self.note_spent_writes();
             topology.lost[self.lost.len()..].iter().for_each(|lost| self.history.give_up(lost));
             self.lost.clone_from(&topology.lost);
             self.space.ops_before_the_last_loss = self.history.ops.len();
