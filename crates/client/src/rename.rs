@@ -3,6 +3,7 @@
 mod claimed;
 mod concatenation;
 mod links;
+mod many;
 mod own_put;
 mod parts;
 mod writers;

@@ -1,7 +1,5 @@
 //! Writes. Only the delete of a late file reads first, and each is atomic whatever its size.
 
-mod moves;
-
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::pin::Pin;

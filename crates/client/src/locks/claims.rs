@@ -136,6 +136,19 @@ impl Claim {
         self.is_news
     }
 
+    /// Keeps the same directories in place. Meanwhile the session's other claims below them seldom need to ask for that.
+    pub fn shares(&self) -> Self {
+        let share = |part: &Part| {
+            if let Part::Share(share) = part { Some(Part::Share(share.duplicate())) } else { None }
+        };
+        Self {
+            parts: self.parts.iter().filter_map(share).collect(),
+            enough: Vec::new(),
+            is_news: false,
+            pass: None,
+        }
+    }
+
     /// Succeeds only if nobody else has had the right in the meantime. The claim of one name also does if its change stands.
     pub async fn release(self) -> Result<()> {
         self.end(Notice::AfterWrites).await

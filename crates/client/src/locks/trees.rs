@@ -85,6 +85,12 @@ impl Share {
         Self { session, key, since: None, is_asking: false }
     }
 
+    /// Another part in the hold that this one has been granted.
+    pub fn duplicate(&self) -> Self {
+        self.session.0.trees.change(self.key, |shared| shared.sharers += u32::from(self.since.is_some()));
+        Self { session: self.session.clone(), key: self.key, since: self.since, is_asking: false }
+    }
+
     pub async fn attempt(&mut self, deadline: Now) -> Result<Granted> {
         let (session, key) = (self.session.clone(), self.key);
         let trees = &session.0.trees;

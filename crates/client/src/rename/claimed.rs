@@ -95,6 +95,11 @@ impl Rename {
         rename.acquire().await.map(|()| rename)
     }
 
+    /// What it holds at present.
+    pub fn held(&self) -> Option<&Claim> {
+        self.claim.as_ref()
+    }
+
     /// See [`Claim::is_news`].
     pub fn is_news(&self) -> bool {
         self.claim.as_ref().is_none_or(Claim::is_news)

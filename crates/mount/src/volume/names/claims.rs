@@ -58,6 +58,7 @@ impl Volume {
     pub(super) fn drop_claims_ahead(&self, top: &Path) {
         self.names.ahead.lock().retain(|path, _| path != top && path.below(top).is_none());
         self.names.sweeps.end_within(top);
+        self.names.bursts.end_within(top);
     }
 
     /// Follows a claim of `path`. Fails if its directory, the inode `parent`, was moved or removed before that.
@@ -91,6 +92,7 @@ impl Volume {
         path: &Path,
         claim: &Claim,
     ) -> Result<Option<Stat>> {
+        self.names.bursts.note(path, claim);
         if claim.is_news() {
             self.state.lock().cache.doubt(path);
         }
@@ -117,6 +119,7 @@ impl Volume {
             Some((.., claim)) => claim,
             None => self.claim_at_site(path, creation).await.map_err(errno)?,
         };
+        self.names.bursts.note(path, &claim);
         self.check_parent(parent, path, claim.is_news()).await.map(|_| claim)
     }
 

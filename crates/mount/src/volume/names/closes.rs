@@ -40,9 +40,10 @@ fn top_above(path: &Path) -> Option<Path> {
     dirs_above(path).last()
 }
 
-/// Stands for the names in `dir`. A file with this path would only make its callers wait for more.
+/// Stands for the names in `dir`, and has their panel unless that path is too long. A file with this path would only make its callers wait for more.
 fn entries_of(dir: &Path) -> Path {
-    Path::file(format!("entries of {:x}", hash("", dir.as_bytes()))).expect("it is a short name")
+    let name = format!("entries of {:x}", hash("", dir.as_bytes()));
+    dir.join(&name).or_else(|_| Path::file(&name)).expect("it is a short name")
 }
 
 impl Volume {

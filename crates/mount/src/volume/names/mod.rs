@@ -1,5 +1,6 @@
 //! Looking up, making, removing and moving names. Each change returns once it is acknowledged.
 
+mod bursts;
 mod claims;
 mod closes;
 mod implicit;
@@ -35,6 +36,7 @@ pub struct Names {
     claims: Mutex<BTreeMap<u64, claims::Kept>>,
     /// The names that look-ups have claimed for the creates that they expect.
     ahead: Mutex<BTreeMap<Path, (Instant, Creation, Claim)>>,
+    bursts: bursts::Bursts,
     sweeps: sweep::Sweeps,
 }
 

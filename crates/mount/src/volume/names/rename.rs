@@ -50,6 +50,9 @@ impl Volume {
         let claiming = self.claim_rename(from, to, flags.contains(RenameFlags::RENAME_NOREPLACE));
         let (pin, ends, mut rename) = futures::join!(self.drain(), claiming).1?;
         let (from, to, is_dir) = (ends.from.1.clone(), ends.to.1.clone(), ends.is_dir);
+        if let Some(claim) = rename.held().filter(|_| !is_dir && split(&from).0 == split(&to).0) {
+            self.names.bursts.note(&to, claim);
+        }
         self.prepare_rename(&ends, rename.is_news()).await?;
 
         // Once sent it runs to its end, even if the caller gives up: the inodes must follow their files.
