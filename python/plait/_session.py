@@ -230,6 +230,9 @@ class Session(Reading, Historical):
         """
         wait = _args.seconds(timeout)
         reader = self._link.connection().view(None if cut is None else _args.text("cut", cut), wait)
+        return self._view_of(reader, wait)
+
+    def _view_of(self, reader: _native.Reader, wait: float) -> View:
         leasing = None if self._link.cut else self._link
         return View(self, reader, lambda view: self._link.connection().view(view.cut, wait), leasing)
 

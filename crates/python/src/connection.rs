@@ -378,6 +378,11 @@ impl Connection {
         Ok(Reader::new(view?))
     }
 
+    fn refreshed_view(&self, py: Python<'_>) -> PyResult<Reader> {
+        let session = self.0.get(py)?;
+        block(py, crate::streams::refreshed(session, || session.view())).map(Reader::new)
+    }
+
     fn create_snapshot(&self, py: Python<'_>, name: &str) -> PyResult<SnapshotFields> {
         block(py, self.0.get(py)?.create_snapshot(name)).map(snapshot_fields)
     }

@@ -36,6 +36,13 @@ def _take(fs: Base, name: str, pin: Pin | None) -> tuple[Stat, Pin, bytes | _nat
     """The present version of a file, or the pinned one."""
     if pin and pin.carried:
         return pin.carried[0], pin._replace(carried=None), pin.carried[1]
+    if not pin and not fs._outer_call():
+        container, path = fs._split(name)
+        with (
+            contextlib.suppress(ExpiredError),
+            fs._sessions.on(container)._refreshed_view(fs._timeout) as view,
+        ):
+            return _take_at(view, path)
     session, path = fs._locate(name)
 
     def at(cut: str | None) -> tuple[Stat, Pin, bytes | _native.Version]:

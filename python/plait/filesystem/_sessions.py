@@ -32,6 +32,12 @@ class SharedSession(Session):
         except (NotFoundError, ExpiredError):
             return False
 
+    def _refreshed_view(self, timeout: float) -> View:
+        """A view with all that any process at the site has published."""
+        if self._link.cut:
+            return self.view(None, timeout)
+        return self._view_of(self._link.connection().refreshed_view(), _args.seconds(timeout))
+
     def _open_append(self, path: str) -> tuple[Callable[[bytes], None], int]:
         """A call that appends to the file, which is created if missing, and the file's size."""
         appender = self._link.connection().appender(_args.path(path))
