@@ -9,7 +9,6 @@ use tokio::runtime::Handle;
 
 use crate::caller;
 use crate::errors::{Result, warn};
-use crate::polling::Polling;
 
 /// How often a waiting call asks whether its caller is dying. No other signal ends it: the call may yet take
 /// effect, and a program repeats one that fails with `EINTR`.
@@ -19,7 +18,6 @@ pub struct Calls {
     pub runtime: Handle,
     pub timeout: Duration,
     session: Session,
-    polling: Polling,
 }
 
 /// Comes while the call that has run out of time is still with the session.
@@ -30,7 +28,7 @@ pub fn warn_of_silence(session: &Session, timeout: Duration) {
 
 impl Calls {
     pub fn new(session: Session, timeout: Duration) -> Self {
-        Self { runtime: Handle::current(), timeout, session, polling: Polling::default() }
+        Self { runtime: Handle::current(), timeout, session }
     }
 
     /// Answers at once if `work` need not wait. If it is given up, it is dropped where it waits.
@@ -46,8 +44,6 @@ impl Calls {
             return answer(result);
         }
         let (thread, timeout, session) = (request.pid(), self.timeout, self.session.clone());
-        let polling = self.polling.clone();
-        polling.note_call();
         self.runtime.spawn(async move {
             let began = Instant::now();
             let result = loop {
@@ -61,7 +57,6 @@ impl Calls {
                 }
             };
             answer(result);
-            polling.note_call();
         });
     }
 }

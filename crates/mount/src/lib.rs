@@ -23,7 +23,6 @@ mod originals;
 mod own_calls;
 mod owners;
 mod place;
-mod polling;
 mod predict;
 mod read_ahead;
 mod renewal;
