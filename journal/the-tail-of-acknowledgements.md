@@ -28,7 +28,7 @@ The least that a write can take here is the generator's 1.1 ms, half a beat of 5
 
 ## What did not matter
 
-One run of 130 s. Each row is against the default, and has 34 to 51 of those seconds.
+Commit `3508c864` has these trials, and that of moving writers. One run of 130 s. Each row is against the default, and has 34 to 51 of those seconds.
 
 | Change | p99 | Mean at the slowest five machines | Mean at the rest |
 | --- | --- | --- | --- |
