@@ -14,7 +14,7 @@ These are counts from the code, for a file four directories down, at a site so l
 | Steps, one after another | W, R, L, W, W, L | L+R, W, W, L | L+R, W, L |
 | Of those, before an append can follow | W, R | L+R | L+R |
 | Messages about names and read leases | 70 | 20 | 12, with a bare majority |
-| About the directories above | 80 | 20 for each that is not crowded, other than the parent | 0 |
+| About the directories above | 80 | 60 | 0 |
 | Whole cuts between client and node | 2 | 0 | 0 |
 
 The busiest writer makes 225 appends a second to a file that it has just renamed. So the second row must take under 4 ms, or it falls behind for good.
@@ -24,8 +24,9 @@ The busiest writer makes 225 appends a second to a file that it has just renamed
   carry each short put's block, so after a failover the session fills it in. Beside its claim it only stats both names. Anything unusual takes the old way.
 - **One panel for a directory** (`795a135f`): its names, its tree and its read leases. Every change there already asked the last two, so no panel has become a hot spot that was not one.
   Names at the top keep a panel each.
-- **Shares of crowded directories are kept for a second** (`f00bb15c`). The top directory's five nodes had heard of every commit at the site. Now they hear from each session once a second.
-  A directory is crowded once 25 sessions have changed names below it in 5 s, so quiet ones are renamed as promptly as before.
+- **Shares of crowded directories were kept for a second** (`f00bb15c`), once 25 sessions had changed names below one in 5 s. Otherwise the top directory's five nodes hear of every commit at the site.
+  **That is taken out again.** A script that ended without closing its session left its share behind, and the next rename of the directory waited 10 s. Whatever keeps a share must outlive
+  programs, as their home node would. All figures below were measured with it.
 - **No check between a young claim and its rename** (the same commit). That was [tried before](trips.md#not-done), and let two renames succeed. The check only narrowed that window, and the renamer now
   [looks afterwards](bugs/renames/a_rename_that_is_held_up_past_its_claim_succeeds_only_if_nobody_came_between.md).
 

@@ -71,7 +71,7 @@ impl Session {
     async fn conflict(&self, ask: impl Fn() -> Calling) -> Result<Option<Busy>> {
         self.persist(|| async {
             Ok(match ruling(ask().await?)? {
-                Ruling::Yes { .. } | Ruling::Crowded { .. } => Some(None),
+                Ruling::Yes { .. } => Some(None),
                 Ruling::Busy(busy) => Some(Some(busy)),
                 Ruling::Again | Ruling::Lost | Ruling::Recalled(_) => None,
             })

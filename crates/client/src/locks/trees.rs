@@ -118,9 +118,6 @@ impl Share {
         let now = self.session.port().now();
         let step = match &shared.granted {
             _ if shared.is_wanted_whole => return Step::Done(None),
-            _ if let Some(enough) = self.session.port().step(|it, now| it.join_kept_share(now, self.key)) => {
-                Step::Done(Some(enough))
-            }
             Some((at, enough)) if now < *at + JOIN_FOR && self.session.check_lock(self.key).is_ok() => {
                 Step::Done(Some(enough.clone()))
             }
@@ -142,7 +139,7 @@ impl Share {
         }
     }
 
-    /// The last sharer gives the lock up, unless the session keeps it.
+    /// The last sharer gives the lock up.
     fn leave(&mut self, notice: Notice) -> Option<impl Future<Output = Result<()>> + use<>> {
         self.since.take()?;
         let (session, key) = (self.session.clone(), self.key);
@@ -152,8 +149,7 @@ impl Share {
             shared.granted.take_if(|_| shared.sharers == 0);
             shared.has_open_writes |= notice != Notice::Now;
             let notice = if shared.has_open_writes { Notice::AfterWrites } else { Notice::Now };
-            let is_kept = || session.port().step(|machine, now| machine.leave_kept_share(now, key));
-            (shared.sharers == 0 && !is_kept()).then(|| session.release(key, Vec::new(), notice))
+            (shared.sharers == 0).then(|| session.release(key, Vec::new(), notice))
         })
     }
 

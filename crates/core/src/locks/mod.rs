@@ -420,9 +420,7 @@ fn finish(cx: &mut Context, voter: &mut Voter, caller: Caller, stage: &mut Stage
             };
             let response = cx.cuts().published.as_ref().filter(suits).and_then(|&(name, _)| {
                 let enough = if legacy.wrote.is_empty() { floors.clone() } else { vec![name] };
-                let ruling =
-                    if legacy.is_crowded { Ruling::Crowded { enough } } else { Ruling::Yes { enough } };
-                cx.cuts().respond(basis, Value::Lock(ruling))
+                cx.cuts().respond(basis, Value::Lock(Ruling::Yes { enough }))
             });
             match response {
                 Some(response) => {

@@ -57,11 +57,10 @@ impl Poll {
         }
         let (mut legacy, mut floors) = (Legacy::default(), Vec::new());
         for (_, floor, verdict) in &self.votes {
-            if let Verdict::Yes(Legacy { wrote, time, expired, proof, is_crowded }) = verdict {
+            if let Verdict::Yes(Legacy { wrote, time, expired, proof }) = verdict {
                 legacy.wrote.extend(wrote);
                 legacy.expired.extend(expired);
                 (legacy.time, legacy.proof) = (legacy.time.max(*time), legacy.proof.max(*proof));
-                legacy.is_crowded |= is_crowded;
                 floors.push(*floor);
             }
         }

@@ -7,12 +7,11 @@ use std::time::Duration;
 use plait_model::Time;
 use plait_protocol::Now;
 use plait_protocol::wire::client::Op;
-use plait_protocol::wire::locks::{Grant, LEASE, LockKey, LockKind, SHARE_KEPT, Telling, Version};
+use plait_protocol::wire::locks::{Grant, LEASE, LockKey, LockKind, Telling, Version};
 
 use crate::state::io::ConnId;
 
 const YOUNG: Duration = Duration::from_millis(LEASE.as_millis() as u64 / 100);
-pub const UNCHECKED_SHARE: Duration = SHARE_KEPT.saturating_add(YOUNG);
 
 struct Want {
     version: Version,
@@ -27,16 +26,16 @@ pub struct Recent(BTreeMap<(ConnId, LockKey), Want>);
 impl Recent {
     /// A session names a version in its writes only once that is granted.
     pub fn note(&mut self, now: Now, conn: ConnId, key: LockKey, telling: &Telling) {
-        let (youth, latest_write) = match (key.kind, telling.want) {
-            (LockKind::Tree, Some(want)) if !want.exclusive => (UNCHECKED_SHARE, Time::MAX),
-            (LockKind::Name, Some(_)) => (YOUNG, telling.unasked_until),
+        let latest_write = match (key.kind, telling.want) {
+            (LockKind::Tree, Some(want)) if !want.exclusive => Time::MAX,
+            (LockKind::Name, Some(_)) => telling.unasked_until,
             _ if telling.held.is_empty() => {
                 self.0.remove(&(conn, key));
                 return;
             }
             _ => return,
         };
-        self.0.insert((conn, key), Want { version: telling.version, young_until: now + youth, latest_write });
+        self.0.insert((conn, key), Want { version: telling.version, young_until: now + YOUNG, latest_write });
     }
 
     /// Leaves the locks that the operation must ask about.

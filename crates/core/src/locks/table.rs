@@ -7,8 +7,6 @@ use plait_model::{Cut, NodeId, Position, SessionId};
 use plait_protocol::wire::locks::*;
 use plait_protocol::{Now, ms};
 
-use super::recent::UNCHECKED_SHARE;
-
 /// An ended hold stays this long, for its session's repeated and late messages.
 const LINGER: Duration = ms(5000);
 /// A hold that nobody renews or contests expires after this.
@@ -20,8 +18,6 @@ const MOST_HOLDS: usize = 4 << 20;
 /// Expired holds stay, to refuse their sessions however late they come back, until there are this many.
 const MOST_EXPIRED: usize = 1 << 16;
 const MOST_CONFLICTS: usize = 16;
-/// A tree is crowded once more sessions than this have lately shared it.
-const CROWD: usize = 24;
 
 struct Entry {
     hold: Hold,
@@ -292,11 +288,6 @@ impl Table {
             return Verdict::Conflicts(conflicts);
         }
         let all = || self.rivals(lock, want).map(|(_, entry)| entry);
-        let is_of_tree = |exclusive| (lock.0, want) == (LockKind::Tree, Span::whole(exclusive));
-        // A share that an earlier process granted may still be in use unchecked.
-        if is_of_tree(true) && self.clock < UNCHECKED_SHARE {
-            return Verdict::NotYet;
-        }
         // A creation also stands for a look.
         if (self.misses_closes && (lock.0, want) == (LockKind::Name, Span::CREATION))
             || all().any(|entry| entry.is_unsettled(self.last_roundup))
@@ -305,9 +296,7 @@ impl Table {
         }
         let tellers = lock.0.tellers(want);
         let proof = if tellers == Tellers::Proven { self.proof_for(all()) } else { Proof::None };
-        let mut holders = self.entries.range((lock, 0)..=(lock, SessionId::MAX));
-        let is_crowded = is_of_tree(false) && holders.nth(CROWD).is_some();
-        let mut legacy = Legacy { proof, is_crowded, ..Legacy::default() };
+        let mut legacy = Legacy { proof, ..Legacy::default() };
         for (other, Entry { hold, heard, .. }) in
             self.rivals(lock, want).filter(|(other, _)| *other != session)
         {

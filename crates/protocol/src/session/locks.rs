@@ -2,15 +2,12 @@
 //!
 //! Its writes name the locks that it holds when they are queued, so a lock is given up only once those are settled.
 
-mod kept;
-
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use plait_model::{CutName, Path, Time, path};
 use plait_model::{Position, ids::later};
 
-use self::kept::Kept;
 use super::{Draft, Event, Link, Outcome, Session};
 use crate::wire::client::{Call, CallId, Response, Seq, Value};
 use crate::wire::locks::*;
@@ -40,9 +37,6 @@ struct Holding {
     due: Now,
     unasked_until: Time,
     closing: Option<Version>,
-    /// When it last asked for more.
-    asked: Now,
-    kept: Option<Kept>,
 }
 
 /// When a release or an announcement goes to the panel, and what it asks there.
@@ -249,7 +243,6 @@ impl<W> Session<W> {
         deadline: Now,
         waiter: W,
     ) -> Option<(CallId, Version)> {
-        self.end_kept_share(now, key);
         let holding = self.locks.holdings.get(&key);
         let held = holding.map_or(Vec::new(), |_| self.locks.telling(key).held);
         let (spans, of_file) = (held.len(), held.iter().filter(|span| span.of == want.of).count());
@@ -279,7 +272,6 @@ impl<W> Session<W> {
                 let unasked_until = if key.kind == LockKind::Name { later(clock, UNASKED) } else { 0 };
                 let holding = self.locks.revise(key);
                 (holding.unasked_until, holding.is_creation) = (unasked_until, want == Span::CREATION);
-                holding.asked = now;
                 (holding.wants, holding.is_spent, holding.due) = (true, false, now + RENEW_EVERY);
                 let is_early = self.is_early();
                 let telling =
@@ -325,7 +317,6 @@ impl<W> Session<W> {
             let result = self.ended.clone().map_or(Ok(Outcome::Acknowledged(None)), Err);
             return self.events.push_back(Event::Done(waiter, result));
         };
-        holding.kept = None;
         let (was, tests) = (std::mem::replace(&mut holding.held, keep), notice == Notice::Testing);
         let release = Release { key, was, after: 0, closed: None, tests, deadline, waiter: Some(waiter) };
         match notice {
@@ -449,7 +440,6 @@ impl<W> Session<W> {
     }
 
     pub(super) fn tend_locks(&mut self, now: Now) {
-        self.end_kept_shares(now);
         self.release_locks(now);
         let due = self.locks.holdings.iter().filter(|(_, holding)| holding.due <= now);
         for key in due.map(|(&key, _)| key).collect::<Vec<_>>() {
@@ -480,11 +470,6 @@ impl<W> Session<W> {
             Ok(Response { value: Value::Lock(ruling), .. }) => ruling,
             _ => &mut Ruling::Again,
         };
-        let mut kept = None;
-        if let Ruling::Crowded { enough } = ruling {
-            kept = Some(Kept::new(enough.clone()));
-            *ruling = Ruling::Yes { enough: std::mem::take(enough) };
-        }
         let is_releasing = self.locks.releases.iter().any(|release| release.key == key);
         let mut holding = self.locks.holdings.get_mut(&key);
         if let Some(holding) = holding.as_mut().filter(|it| *ruling == Ruling::Lost && it.granted == granted)
@@ -496,7 +481,6 @@ impl<W> Session<W> {
         match (telling.and_then(|telling| telling.want), current, &*ruling) {
             (Some(want), Some(holding), Ruling::Yes { .. }) => {
                 holding.held.extend((!holding.held.contains(&want)).then_some(want));
-                holding.kept = kept;
                 if holding.granted.is_none() {
                     holding.since = self.next_id;
                 }

@@ -14,8 +14,6 @@ use crate::ms;
 
 /// A holder that a voter has not heard from for this long may lose its lock to another.
 pub const LEASE: Duration = ms(10_000);
-/// How long a session goes on using its share of a [crowded](Ruling::Crowded) tree, from when it asked.
-pub const SHARE_KEPT: Duration = ms(1000);
 /// The most locks that a session may hold on files, and again on names and on trees. A mount takes two for a file.
 pub const MOST_LOCKS: usize = 8192;
 /// The most spans that it may hold in one file.
@@ -191,11 +189,6 @@ pub enum Ruling {
         /// So has any cut that covers all of these.
         enough: Vec<CutName>,
     },
-    /// Like `Yes`, for the share of a tree that many sessions ask for. The session keeps it for [`SHARE_KEPT`], so that
-    /// the panel need not hear of every change below.
-    Crowded {
-        enough: Vec<CutName>,
-    },
     Busy(Busy),
     /// The votes were split.
     Again,
@@ -354,8 +347,6 @@ pub struct Legacy {
     /// The holds that the voter has ended.
     pub expired: Vec<(SessionId, Version)>,
     pub proof: Proof,
-    /// See [`Ruling::Crowded`].
-    pub is_crowded: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,9 +1,8 @@
-//! Puts that are renamed before they are acknowledged, and the directories that crowds of sessions do that in.
+//! Puts that are renamed before they are acknowledged.
 
 use futures::future::{join, join_all};
 use plait_client::Error;
 use plait_model::SiteId;
-use plait_protocol::wire::locks::SHARE_KEPT;
 use plait_protocol::wire::peer::Message;
 use plait_sim::{Crash, node};
 
@@ -91,7 +90,7 @@ fn a_rename_of_an_own_put_finds_what_another_session_has_done_to_it() {
 }
 
 #[test]
-fn a_crowded_directory_is_renamed_soon_and_with_all_that_was_committed_before() {
+fn sessions_that_end_after_their_commits_hold_up_no_rename_above() {
     case(&[THREE], async |sim| {
         let (crowd, mover) = (join_all((0..30).map(|_| open(sim, HOME))).await, open(sim, node(0, 1)).await);
         for round in 0..3 {
@@ -101,13 +100,11 @@ fn a_crowded_directory_is_renamed_soon_and_with_all_that_was_committed_before() 
             };
             join_all(crowd.iter().enumerate().map(commit)).await;
         }
+        sim.sleep(ms(5)).await;
+        crowd[1..].iter().for_each(Client::kill);
         let began = sim.now();
         mover.mv("d", "e").await.unwrap();
-        assert!(
-            (SHARE_KEPT / 2..SHARE_KEPT * 3 / 2).contains(&(sim.now() - began)),
-            "{:?}",
-            sim.now() - began
-        );
+        assert!(sim.now() < began + ms(500));
         assert_eq!(files_below(&mover, "e").await.len(), 90);
         assert!(matches!(crowd[0].mv("d/0/0", "d/0/late").await, Err(Error::NotFound(_))));
     });
