@@ -259,7 +259,14 @@ def test_a_cap_and_a_space_limit_hold_for_all_containers_together(new_cluster):
     with pytest.raises(plait.NoSpaceError):
         for written in range(4000):
             sessions[written % 4].put(f"{written}", noise(64 << 10, written))
-    assert limit < written * (64 << 10) < 3 * limit / 2
+    assert written * (64 << 10) < 3 * limit / 2
+
+    def held():
+        return sorted(node["held_bytes"] for node in cluster.status("arden")["nodes"])
+
+    # Writes end once two nodes have only their reserve of an eighth left. The third may hold nothing.
+    eventually(lambda: held()[1] > 0.8 * limit, "two nodes to be full")
+    assert held()[2] <= limit
     began, before = time.monotonic(), sent()
     eventually(lambda: sent() - before > 8 * rate)
     assert time.monotonic() - began > 6
