@@ -261,3 +261,22 @@ def test_the_snakemake_workflow_runs_across_three_sites(tmp_path):
 @pytest.mark.skipif(not shutil.which("cromwell"), reason="Cromwell is not installed")
 def test_the_cromwell_workflow_runs_on_a_mount(cluster, container):
     assert example("cromwell", container, PLAIT_CONFIG=cluster.config("arden")) == b"500500\n"
+
+
+def test_a_run_that_cannot_read_its_root_leaves_the_directory_fit_for_the_next(new_cluster, tmp_path):
+    cluster = new_cluster("--sites=arden,brisk", "--nodes=2", "--rtt=10")
+    cluster.run("arden", "put", "--flush", "-", "test/input")
+    cluster.dev("partition", "arden")
+    cluster.kill(*(nodes := cluster.nodes("arden")))
+    for node in nodes:
+        cluster.dev("start", node)
+    # The site takes sessions, and gives them no view.
+    cluster.connect("arden").put("input", b"")
+    (top := tmp_path / "mount").mkdir()
+    try:
+        cluster.run("arden", "run", "--timeout=2", "test", top, "--", "true", code=125)
+        assert os.listdir(top) == []
+        cluster.dev("heal")
+        assert cluster.run("arden", "run", "test", top, "--", "ls", top).stdout == b"input\n"
+    finally:
+        subprocess.run(["fusermount3", "-uq", top])

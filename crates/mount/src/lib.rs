@@ -160,12 +160,12 @@ impl Mount {
         lease.notifier.get_or_init(|| fuse.notifier());
         volume.kernel.get_or_init(|| fuse.notifier());
         _ = volume.device.set(fuse.as_fd().try_clone_to_owned().map_err(cannot_mount)?);
-        let (unmounter, (end, ended)) = (fuse.unmount_callable(), oneshot::channel());
+        let (mut unmounter, (end, ended)) = (fuse.unmount_callable(), oneshot::channel());
         std::thread::spawn(move || end.send(fuse.run()));
         // In a user namespace the kernel refuses writes in the root until it has asked who owns it.
         if let Some(root) = root {
-            tokio::fs::metadata(&root).await.map_err(cannot_mount)?;
-            _ = volume.root.set(Root::of(root, own_calls).map_err(cannot_mount)?);
+            let root = tokio::fs::metadata(&root).await.and_then(|_| Root::of(root, own_calls));
+            _ = volume.root.set(root.inspect_err(|_| _ = unmounter.unmount()).map_err(cannot_mount)?);
         }
         Ok(Self { volume, timeout, unmounter, ended, _tasks: tasks })
     }
