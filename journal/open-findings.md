@@ -11,7 +11,6 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Answers
 
-- By reading, the status can leave out a void write that lost to a truncation which a second rename then made void. `plait lost` lists it.
 - A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python's appender gets no answer from the panel for 2 s.
 - A directory's rename raised `ExpiredError` though it took effect, once, when most of its site lost power. It was not reproduced. By reading it was a resent rename, and that path now looks again.
 - While an emptied node sought a lost range, the status once left it out of `missing` for about 5 s. It did not say "caught up" meanwhile. The simulation did not show it for a site's own lane, for a retired site's,
@@ -97,7 +96,6 @@ At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four causes were traced,
 | 516 at `da1323f7` | A dismissed void write keeps its 4 bytes. Its file's beginning was declared lost, and nothing has ended the path. |
 | 723, 1186 at `da1323f7`; 389 at `764812ef` | A hand-off times out. Not traced. |
 | 187, just before `6d108245` | Reads time out after `declare-lost` while a node is down. Partly traced. |
-| 12000279, shortly before `c514d6e1` | A held-back put is listed without its bytes. They were probably in the missing range of a destroyed site's lane, which the oracle does not allow for. Not traced. |
 | 8100368 at `4f951f29` | A read times out. Not traced. |
 
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.

@@ -54,11 +54,13 @@ impl<'a> Notes<'a> {
         }
         let Some(Reason { born, is_rewrite, truncation }) = voided::reason(value)? else { return Ok(true) };
         let (name, write) = (voided::name(value)?, key::parse_record(row)?.0);
+        let is_taken = self.is_taken(name, born, write)?;
         // A note may have been made before a record arrived that admits the write again.
         if let Some(cause) = key::partner(row).filter(|_| is_rewrite)
             && let ends = self.ends(name, born)?
             && ends.has(cause, truncation)
             && ends.emptyings(born, write).next().is_none()
+            && !(is_taken && ends.emptying_at_any_time(born, write).is_some())
         {
             return Ok(false);
         }
@@ -97,8 +99,16 @@ impl<'a> Notes<'a> {
         } else if !self.sound.contains_key(name) {
             self.sound.insert(name.into(), sound_ends(table, name, sight.lost, |at| sight.has(at))?.0);
         }
-        Ok(self.sound[name].causes(born, is_rewrite, write).next().is_none()
+        let stays_void = is_rewrite
+            && self.is_taken(name, born, write)?
+            && self.sound[name].emptying_at_any_time(born, write).is_some();
+        Ok((self.sound[name].causes(born, is_rewrite, write).next().is_none() && !stays_void)
             || !record::has_beginning(table, name, write, Absent::declared(&[]), |_| true)?.0)
+    }
+
+    /// Whether a rename has taken the write from its path, so that nothing can make it apply there again.
+    fn is_taken(&mut self, name: &[u8], born: OrderKey, write: OrderKey) -> Result<bool> {
+        Ok(self.renames(name, born)?.iter().any(|rename| rename.has_seen(write)))
     }
 
     fn is_dismissed(&mut self, write: OrderKey, value: &[u8]) -> Result<bool> {

@@ -240,6 +240,7 @@ fn a_write_that_lost_to_a_truncation_is_kept_though_a_stale_rename_voids_that() 
     depart(&mut script, 0, 6, Freight::default());
     let departure = Box::new(Departure { moved, began: BORN, opening: BORN, is_last: true });
     script.write(2, 7, "f", Change::Departed(departure));
+    assert!(is_in_status(&script.now()));
     let copy = (Form::Writes, bytes(&[data(200, 4)]));
     assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]));
 }

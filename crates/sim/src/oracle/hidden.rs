@@ -143,6 +143,7 @@ impl Oracle {
                     // Writes at offsets may land on the appends of a whole file.
                     let is_exact =
                         !own.any(|it| is_changed(it) || matches!(it.map(plain), Some(Effect::WriteAt(..))));
+                    let has_bytes = has_bytes && !self.went_with_its_site(id);
                     Some(effect).filter(|_| is_exact && has_bytes && op.borrowed.is_none())
                 } else {
                     continue;
