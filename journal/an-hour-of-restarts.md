@@ -30,6 +30,9 @@ Other nodes spent 23% of their time comparing the two equal lists.
 A revision now carries only the snapshots that have changed, with the checksum of the result. A node that gets another checksum asks for all, and less often each time.
 `a_cutter_sends_only_the_snapshots_that_have_come_or_gone` checks the first. **The hour has not been repeated since.** The other rows still grow with the restarts.
 
+Ten minutes of site restarts alone, at `4e8271d8`, made 1,580 starts and 142 snapshots. In 76 of 79 a site was whole within 4.3 s. **That run failed too.** For 20 s a site without a fault changed cutter again and again,
+and its calls timed out. The machine had a load of 150, with a build and three other clusters in the same session, but the sleeping threads explain only half a second. It was not traced.
+
 ## With mounts
 
 A first run had mounts too, and was stopped after nine minutes because it took 11 cores. Their calls took up to 5 s at sites without any fault. A `du` walked those mounts by mistake meanwhile.

@@ -37,7 +37,7 @@ pub enum ToVoter {
     Survey(Arc<Survey>),
     /// The site is full, and its deletes free nothing until it has the records up to here.
     Await(Arc<Cut>),
-    /// The revision's kept cuts are left out if their checksum is given.
+    /// If the checksum of its kept cuts is given, the revision has only those that have come or gone since the last.
     Revise {
         revision: Arc<Revision>,
         kept: Option<u32>,
