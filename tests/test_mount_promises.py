@@ -297,3 +297,21 @@ def test_the_last_change_of_attributes_wins_though_a_mount_has_the_file_open(mou
             set_to(other / "f", value)
             assert value_of(one / "f") == value
             set_to(other / "f", values[1])
+
+
+@pytest.mark.parametrize("before", [b"put ", None], ids=["put", "delete"])
+def test_a_change_goes_to_the_file_that_was_just_published(mount, arden, before):
+    (file := mount() / "f").touch()
+    for mode in [0o600, 0o640] * 15:
+        arden.wait_for(os.getxattr(file.parent, "user.plait.token").decode())
+        file.stat()
+        arden.put("f", before) if before else arden.delete("f")
+        arden.publish()
+        with file.open("ab") as log:
+            log.write(b"line")
+        assert file.read_bytes() == (before or b"") + b"line"
+        arden.wait_for(os.getxattr(file.parent, "user.plait.token").decode())
+        arden.put("f", b"")
+        arden.publish()
+        file.chmod(mode)
+        assert (file.read_bytes(), file.stat().st_mode & 0o777) == (b"", mode)

@@ -453,6 +453,13 @@ impl Session {
         self.call(read_call(At::Latest, Read::Nothing, early, None)).await.map(drop)
     }
 
+    /// A `read` that shows all that the site has published. It goes beside the refresh, and again if that finds a newer cut.
+    pub async fn refreshed<F: Future>(&self, read: impl Fn() -> F) -> Result<F::Output> {
+        let views = self.horizon().views;
+        let ((), found) = futures::try_join!(self.refresh(), async { Ok(read().await) })?;
+        Ok(if self.horizon().views == views { found } else { read().await })
+    }
+
     /// [`Reader::get`] at the latest view.
     pub async fn get(&self, path: impl AsRef<[u8]>) -> Result<Bytes> {
         self.latest().get(path).await

@@ -380,7 +380,7 @@ impl Connection {
 
     fn refreshed_view(&self, py: Python<'_>) -> PyResult<Reader> {
         let session = self.0.get(py)?;
-        block(py, crate::streams::refreshed(session, || session.view())).map(Reader::new)
+        block(py, async { session.refreshed(|| session.view()).await? }).map(Reader::new)
     }
 
     fn create_snapshot(&self, py: Python<'_>, name: &str) -> PyResult<SnapshotFields> {

@@ -39,16 +39,6 @@ pub enum Occupant {
     Refuse,
 }
 
-/// A `read` that shows all that the site has published. It goes beside the refresh, and again if that finds a newer cut.
-pub async fn refreshed<T, F>(session: &Session, read: impl Fn() -> F) -> Result<T, Error>
-where
-    F: Future<Output = Result<T, Error>>,
-{
-    let views = session.horizon().views;
-    let ((), found) = futures::try_join!(session.refresh(), async { Ok(read().await) })?;
-    if session.horizon().views == views { found } else { read().await }
-}
-
 /// What a writer has found at a name.
 #[derive(Clone)]
 struct Look {
@@ -62,7 +52,7 @@ impl Look {
     /// If it `refreshes`, it shows all that the site has published.
     async fn at(session: &Session, name: &[u8], refreshes: bool) -> Result<Self, Error> {
         let look = || session.place(name, Purpose::File);
-        let place = if refreshes { refreshed(session, look).await } else { look().await };
+        let place = if refreshes { session.refreshed(look).await? } else { look().await };
         Ok(Self { place: place?, at: Instant::now(), key: session.highest_key() })
     }
 

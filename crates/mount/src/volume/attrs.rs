@@ -137,7 +137,11 @@ impl Volume {
 
     /// A change must sort after those that other mounts have made, and would be void if one has replaced the file.
     pub(super) async fn node_to_change(&self, ino: u64) -> Result<Node> {
-        if !self.is_unsaved(ino) {
+        let is_open = self.state.lock().inodes.get(ino)?.open.writers() > 0;
+        if let Some(path) = self.path_of(ino)?.filter(|_| !is_open) {
+            self.catch_up_to_change(&path).await?;
+            self.check_twins(ino, false).await?;
+        } else if !self.is_unsaved(ino) {
             self.catch_up_names(ino).await?;
         }
         self.node(ino).await

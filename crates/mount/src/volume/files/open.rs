@@ -134,7 +134,11 @@ impl Volume {
                     self.with_version(ino, |_, _| ()).await
                 }
             };
-            self.catch_up_unless_leased(&path, fetch).await?;
+            if truncates || access.contains(AccessFlags::W_OK) {
+                self.catch_up_to_change(&path).await?;
+            } else {
+                self.catch_up_unless_leased(&path, fetch).await?;
+            }
             // The kernel may have found a file that was replaced before this call began.
             ensure(self.node_or_last(ino).await?.links > 0, Errno::ESTALE)?;
         }

@@ -87,6 +87,20 @@ impl Volume {
         futures::join!(self.catch_up(path, meanwhile), self.check_above(path)).0
     }
 
+    /// Comes before a change to the file at `path`. That would be void if a put had replaced the file, and no put
+    /// recalls a lease or tells a panel. So this also finds all that is published.
+    pub(in crate::volume) async fn catch_up_to_change(&self, path: &Path) -> Result<()> {
+        if !self.names.is_close_to_open() || path.is_root() {
+            return Ok(());
+        }
+        let look = || {
+            self.state.lock().cache.doubt(path);
+            self.look(path, |_, _| ())
+        };
+        let looking = async { self.session.refreshed(look).await.map_err(errno)? };
+        futures::try_join!(self.catch_up_unless_leased(path, async {}), Box::pin(looking)).map(drop)
+    }
+
     /// Ends other mounts' leases on the name, after an acknowledged change.
     async fn recall(&self, path: &Path, is_dir: bool, is_moved: bool) -> Result<()> {
         self.ask_panel(|| self.session.recall(path, None, Recalled { is_dir, is_moved })).await
