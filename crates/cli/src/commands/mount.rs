@@ -32,6 +32,8 @@ const SIGNALS: [Signal; 6] =
 
 /// What `plait run` exits with if it could not mount, or the command succeeded and saving its output did not.
 const FAILED: u8 = 125;
+/// How long a mount that is still starting has after a signal.
+const READY_WITHIN: Duration = Duration::from_secs(1);
 /// Handing a call from one thread to another costs more than its work. Long reads have threads of their own.
 const WORKERS: usize = 1;
 /// How long saving goes on after a signal, which may have been meant for a command that has just ended.
@@ -188,9 +190,15 @@ impl Mounting {
 
     async fn serve(&self, config: &ClientConfig, token_file: Option<TokenFile>) -> Result<()> {
         let mut signals = interrupt::signals(&SIGNALS)?;
+        let mut mounting = std::pin::pin!(self.mount(config));
         let mut mount = tokio::select! {
-            mount = self.mount(config) => mount?,
-            Some(_) = signals.next() => anyhow::bail!("interrupted before the mount was ready"),
+            mount = &mut mounting => mount?,
+            Some(_) = signals.next() => {
+                // Programs can use it a moment before it is ready, and their writes must be saved.
+                let mount = tokio::time::timeout(READY_WITHIN, mounting).await.ok();
+                let mount = mount.context("interrupted before the mount was ready")??;
+                return self.finish(mount, None, token_file, signals).await;
+            }
         };
         let served = tokio::select! {
             served = mount.unmounted() => served,
