@@ -24,7 +24,7 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 - A node that restarts under load [keeps its spare copies](the-tail-of-acknowledgements.md#to-try) of the last seconds for good. Each takes a little room, and a range in the directory.
 - A batch from before 0.10.0 stays listed as missing if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
 - By reading, an older Linux can hang a mount that is killed while it drops pages, or [a name behind `/dev/fd/N`](dropping-names.md), until `umount -f`. Linux 7.3 did not for a name.
-- In overload, visibility takes [nearly twice as long](cost-of-one-seal.md) as in 0.8.0, and the hand-off's `backlog_grows` can miss that. Not traced.
+- In overload, visibility takes [nearly twice as long](cost-of-one-seal.md) as in 0.8.0. Nine nodes on one machine [ship no more than about 0.9 GB a second](moving-a-lane.md#overload), for a reason that is not known.
 - A mount once took 100 s to end after a lazy unmount. Four more runs did not show it.
 - While a site is silent, flushes fail if no holder in reach has bytes that the cut shows, until it returns, or is retired and they are declared lost.
 - A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.
@@ -39,7 +39,7 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 - On a local file system that records no time of birth, a download can refuse a link that `ln -sfn` made.
 - A process that exits at once after a failed exclusive creation can leave its locks for 10 s.
 - While a site is down, a child that leaves its parent's unsaved files for `exec` to close waits for the site. By reading, the mount would then hang on `/proc` if that save failed, since `exec` holds a lock on it.
-- In overload a mount's calls take seconds, since a node holds back light writers too.
+- While the index is behind, each of a mount's calls that reads its own write waits for it, which can take a second.
 - At a site of three with a dead node, a restart of another costs the holders of `flock` and `fcntl` their locks.
 
 ## The simulation
@@ -97,6 +97,15 @@ At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four causes were traced,
 | 723, 1186 at `da1323f7`; 389 at `764812ef` | A hand-off times out. Not traced. |
 | 187, just before `6d108245` | Reads time out after `declare-lost` while a node is down. Partly traced. |
 | 8100368 at `4f951f29` | A read times out. Not traced. |
+
+At `4f8f68ca`, 7 of 3,000 seeds from 11,000,000 failed. Three were wrong answers, and have had fixes. Shortly before `8eaa0ef9`, 3 of 1,000 from 12,000,000 did. These are left, beside one above:
+
+| Seed | What fails |
+| --- | --- |
+| 11000293 | The only older site is destroyed while an added one fills, which then shows nothing. Partly traced. |
+| 11000636 | An index replica asks again and again for a lane whose only holder at the site cannot be heard. Partly traced. |
+| 11002136, 11002912 | The check of room fails. Not traced. |
+| 12000505 | A hand-off times out while a node is unheard, after a retirement. Not traced. |
 
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
 
