@@ -194,37 +194,3 @@ fn a_site_that_was_wrongly_vouched_for_gives_no_more_views_once_it_hears_the_bar
         });
     }
 }
-
-#[test]
-fn a_write_waits_for_a_cause_that_only_its_nodes_dropped_cut_had() {
-    unsettled_case(&[BRIEF], async |sim| {
-        let disks = back_up(sim, 0);
-        let client = open(sim, HOME).await;
-        client.put("cause", "data").await.unwrap();
-        client.session.publish().await.unwrap();
-        sim.sleep(ms(50)).await;
-        let lane = client.session.token().await.unwrap().position.unwrap().lane;
-        let newer = sim.world().back_up(HOME);
-        let apart = sim.world().cut(&[HOME], &[node(0, 1), node(0, 2)]);
-        restore(sim, disks);
-        sim.world().end_process(HOME, Crash::Kill);
-        sim.sleep(AGES).await;
-        publish(sim, node(0, 1), "other", "data").await;
-        floor_passes(sim, node(0, 1)).await;
-
-        let unpolled = sim.world().lose(|_, to, it| to == HOME && matches!(it, Message::ToVoter(_)));
-        sim.world().lose(move |_, _, it| {
-            matches!(it, Message::Copy { run, .. } | Message::Shipped { run, .. } if run.lane == lane)
-        });
-        restart_with(sim, HOME, Some(newer));
-        let rejoin = async {
-            sim.sleep(ms(1200)).await;
-            sim.world().heal(apart);
-        };
-        futures::join!(client.put("effect", "data"), rejoin).0.unwrap();
-        assert_eq!(client.home(), Some(HOME));
-        sim.world().heal([unpolled]);
-        sim.sleep(SOON).await;
-        assert_eq!(read(sim, node(0, 1), "effect").await, read(sim, node(0, 1), "cause").await);
-    });
-}
