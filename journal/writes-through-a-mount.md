@@ -17,7 +17,6 @@ requests. On the idle machine that is 5.8 ms, or 2,750 commits a second for 16 p
 | A file of `rm -r` | L+R, W, L | W, L | Once a removal has come in the order of the listing, the next name is claimed beside its seal. |
 | fsspec: open, write, close | refresh, R, R, W, publication | refresh+R, W, publication | The look is repeated only if the refresh finds a newer cut. `close` reuses it if it is under 2 ms old, and the session has written and seen nothing since. |
 | fsspec: open for reading | refresh, view, R | refresh+view, R | Likewise. |
-| fsspec: each file of a list's `mv` | L+R, W, W, L | L+R | The next begins once the last is queued, which keeps the order. |
 
 The mount has one worker thread in place of six. An answer from the site used to wake a thread for each call that it ended. A commit took 43 context switches in the mount, and now takes 13.
 The connections of a long read have their own threads.
@@ -53,4 +52,5 @@ threads takes 16% and 26%, copying 4% and 7%, and no other function 3%. So it ta
 | Let `open` return before its claim, where a lease shows that the name is free | Another mount's `O_EXCL` could then succeed after that `open`. |
 | Announce a write beside its seal | The position may never be sealed, and readers would wait for it. |
 | Claim all names of a list's `mv` at once | Two lists in opposite orders would wait for each other. |
+| Begin each move of a list once the last is queued (170b4880) | It [hung after a restart of the site](bugs/renames/a_lists_move_outlasts_a_restart.md). |
 | A write lease: one mount holds a directory, and others' claims and look-ups there recall it | This is the next step, and the only one that halves the rest: a creation or a removal would be one W. After a holder's death, every reader there would need a cut with all that the site has acknowledged. |

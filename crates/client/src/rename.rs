@@ -3,7 +3,6 @@
 mod claimed;
 mod concatenation;
 mod links;
-mod many;
 mod own_put;
 mod parts;
 mod writers;

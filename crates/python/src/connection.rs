@@ -281,15 +281,6 @@ impl Connection {
         block(py, self.0.get(py)?.mv(src, dst))
     }
 
-    fn rename_many(&self, py: Python<'_>, moves: Vec<[Bound<'_, PyBytes>; 2]>) -> PyResult<()> {
-        let ends = |[from, to]: &[Bound<'_, PyBytes>; 2]| {
-            Ok([Path::file(from.as_bytes())?, Path::file(to.as_bytes())?])
-        };
-        let moves =
-            moves.iter().map(ends).collect::<Result<Vec<_>, Error>>().map_err(|error| error.raise(py))?;
-        block(py, self.0.get(py)?.mv_many(&moves))
-    }
-
     fn copy(&self, py: Python<'_>, src: &[u8], dst: &[u8]) -> PyResult<()> {
         let session = self.0.get(py)?;
         block(py, async { session.cp(session.source_of(src).await?, dst).await })

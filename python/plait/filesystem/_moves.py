@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import itertools
 from collections.abc import Iterator
 from typing import Any, NamedTuple, TypeAlias
 
@@ -84,24 +83,17 @@ class Moves(Writes):
             places = self._places_of([name for end in ends for name in end[:2]])
             moves = [move for end in ends if (move := self._plan(places, *end, maxdepth))]
             _check_apart(moves)
-            for (source, target), run in itertools.groupby(moves, lambda move: (move.source, move.target)):
+            for source, old, target, new in moves:
                 if source is target:
-                    pairs = [(_args.path(move.old), _args.path(move.new)) for move in run]
-                    # Those before a failure are published too.
-                    self._settle(source)
-                    source._link.connection().rename_many(pairs)
+                    source.rename(old, new)
                 else:
-                    for move in run:
-                        self._move_between(*move)
-
-    def _move_between(self, source: SharedSession, old: str, target: SharedSession, new: str) -> None:
-        with source.view() as view:
-            target._copy_from(view, old, new)
-            self._settle_now(target)
-            # No site may show the removal, or outlive this one with it, without the copy.
-            source.wait_for(Session.token(target), self._timeout)
-            source._remove_seen(view, old)
-        self._settle(source)
+                    with source.view() as view:
+                        target._copy_from(view, old, new)
+                        self._settle_now(target)
+                        # No site may show the removal, or outlive this one with it, without the copy.
+                        source.wait_for(Session.token(target), self._timeout)
+                        source._remove_seen(view, old)
+                self._settle(source)
 
     def _ends(self, sources: Any, target: Any) -> Iterator[tuple[str, str, bool]]:
         """Each source with its new name, and whether it may replace a file there."""
