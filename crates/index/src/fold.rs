@@ -178,8 +178,6 @@ pub struct Inode {
     mode: u16,
     pub meta: Meta,
     pub last: OrderKey,
-    /// The last operation of any other session than that one's.
-    other: Option<OrderKey>,
     /// The put that made it, if one did.
     pub put: Option<OrderKey>,
     pub born: OrderKey,
@@ -209,7 +207,7 @@ impl Inode {
             mode,
             meta: Meta::new(),
             last,
-            other: None,
+
             put: None,
             born: last,
             rewritten: None,
@@ -264,22 +262,6 @@ impl Inode {
     /// Counts an operation that may have changed the bytes.
     pub fn note(&mut self, key: OrderKey) {
         self.digest = digest(self.digest, key);
-    }
-
-    fn set_last(&mut self, key: OrderKey) {
-        if key.session != self.last.session {
-            self.other = Some(self.last);
-        }
-        self.last = key;
-    }
-
-    /// Without what is no part of the file's state.
-    pub fn into_shown(self) -> Self {
-        Self { other: None, ..self }
-    }
-
-    pub fn last_but_for(&self, session: SessionId) -> Option<OrderKey> {
-        if self.last.session == session { self.other } else { Some(self.last) }
     }
 
     fn date(&mut self, key: OrderKey) {
@@ -343,7 +325,7 @@ impl State {
                 inode.date(key);
                 mtime = given.unwrap_or(mtime);
             }
-            Change::EnsureDir { .. } => self.inode.iter_mut().for_each(|inode| inode.set_last(key)),
+            Change::EnsureDir { .. } => self.inode.iter_mut().for_each(|inode| inode.last = key),
             Change::Append { .. } | Change::WriteAt { .. } | Change::Truncate { .. } | Change::Rewrite
                 if !continues =>
             {
@@ -352,7 +334,7 @@ impl State {
             Change::SetAttrs { mode, mtime, meta } => {
                 let meta = std::mem::take(meta);
                 if let Some(inode) = &mut self.inode {
-                    inode.set_last(key);
+                    inode.last = key;
                     inode.mode = mode.unwrap_or(inode.mode);
                     if let Some(mtime) = *mtime {
                         inode.mtime = mtime;
@@ -365,7 +347,7 @@ impl State {
         }
         if let (Some(inode), Some(edit)) = (&mut self.inode, &edit) {
             (inode.size, inode.mtime) = (edit.size, mtime);
-            inode.set_last(key);
+            inode.last = key;
             let Incarnation { rewritten, readmitted, .. } = self.shape.file;
             // Otherwise writers name an undone rename.
             if rewritten >= inode.rewritten {

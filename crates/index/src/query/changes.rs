@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::page::{Pager, item_bytes};
 use crate::content::into_inode;
 use crate::error::Result;
-use crate::fold::Inode;
+
 use crate::history::Reader;
 use crate::key;
 use crate::recent::{Difference, Recent, Scope};
@@ -213,6 +213,6 @@ fn has_changed(before: Reader, name: &[u8], version: &Version) -> Result<bool> {
     if version.state.inode.is_some() && version.tail.last().is_some_and(|newest| !newest.is_in(since)) {
         return Ok(true);
     }
-    let shown = |version: &Version| version.state.inode.clone().map(Inode::into_shown);
-    Ok(shown(&*before.version(name)?) != shown(version) || before.pruned.has_passed(since))
+
+    Ok(before.version(name)?.state.inode != version.state.inode || before.pruned.has_passed(since))
 }

@@ -121,11 +121,6 @@ pub fn answer(
                 let name = key::name(container, path.as_bytes());
                 Found::Size(size::size_after(now, &name, *key, &mut decided_by)?)
             }
-            Query::LastChange { path, but_for } => {
-                let version = now.version(&key::name(container, path.as_bytes()))?;
-                decided_by.extend(&version.positions);
-                Found::LastChange(version.state.inode.as_ref().and_then(|inode| inode.last_but_for(*but_for)))
-            }
             Query::Search(search) => Found::Searched(search::page(now, container, search, &mut decided_by)?),
             Query::Containers => Found::Containers(search::containers(now.table)?),
             Query::Tenures { path, below, since } => {
