@@ -21,7 +21,7 @@ pub fn read_everything(replica: &Replica) -> Result<Vec<Answer>, plait_index::Er
         Query::List { dir: root(), recursive: false, after: None, limit: 4096, detail: Detail::Stat },
         Query::Changes { dir: root(), gaps: None, share: None, after: None, limit: 4096 },
         Query::File { path: path(), detail: Detail::Range { offset: 1, len: 4096 } },
-        Query::Growth { path: path(), from: None, bar: None },
+        Query::Growth { path: path(), from: None, prepared_floor: None },
     ];
     let asks = queries.map(|query| Ask { container: CONTAINER.try_into().unwrap(), query });
     replica.answer(&view, None, &[], &asks)

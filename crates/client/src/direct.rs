@@ -44,8 +44,8 @@ impl Direct {
     }
 
     /// Has the node pass its policy to all other members but these. It gives each one's key, if that has the policy on disk.
-    pub async fn canvass(self, except: BTreeSet<NodeId>) -> Result<BTreeMap<NodeId, Option<KeyId>>> {
-        match self.call(Call::Canvass { except }).await? {
+    pub async fn policy_sync(self, except: BTreeSet<NodeId>) -> Result<BTreeMap<NodeId, Option<KeyId>>> {
+        match self.call(Call::PolicySync { except }).await? {
             Value::Keys(keys) => Ok(keys),
             _ => Err(unexpected()),
         }

@@ -42,13 +42,13 @@ impl Session {
 
     /// Until when there has been something at `path`, ever since `since`. What the site has forgotten does not count.
     pub async fn occupied_until(&self, path: &Path, since: OrderKey) -> Result<OrderKey> {
-        self.tenure(path, false, since).await
+        self.lifespan(path, false, since).await
     }
 
     /// Whether there was something at or below `dir` all the time from `since` to `until`. Every shard may read all that it has there.
     pub async fn was_never_empty(&self, dir: &Path, mut since: OrderKey, until: OrderKey) -> Result<bool> {
         while since < until {
-            match self.tenure(dir, true, since).await? {
+            match self.lifespan(dir, true, since).await? {
                 end if end > since => since = end,
                 _ => match self.occupied_until(dir, since).await? {
                     end if end > since => since = end,
@@ -59,10 +59,10 @@ impl Session {
         Ok(true)
     }
 
-    async fn tenure(&self, path: &Path, below: bool, since: OrderKey) -> Result<OrderKey> {
-        let read = Read::Tenure { path: path.clone(), below, since };
+    async fn lifespan(&self, path: &Path, below: bool, since: OrderKey) -> Result<OrderKey> {
+        let read = Read::Lifespan { path: path.clone(), below, since };
         match self.call(Call::Read { at: At::Latest, read }).await?.value {
-            Value::Tenure(end) => Ok(end),
+            Value::Lifespan(end) => Ok(end),
             _ => Err(unexpected()),
         }
     }

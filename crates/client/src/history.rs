@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
 use plait_model::history::{Action, AsOf, HistoryQuery, Step, Steps, times};
+use plait_model::lifespan::NEVER;
 use plait_model::lost::LostQuery;
 use plait_model::page::Page;
 use plait_model::query::Stat;
 use plait_model::snapshot::ContainerAt;
-use plait_model::tenure::NEVER;
 use plait_model::{Container, LaneId, LogId, OrderKey, Path, Time, limits};
 use plait_protocol::Error;
 use plait_protocol::wire::client::{At, Call, Read, Value};

@@ -11,7 +11,9 @@ use futures::future::try_join_all;
 use plait_model::{CutName, Path};
 use plait_protocol::session::{Notice, Outcome};
 use plait_protocol::wire::client::{Call, Response, Value};
-use plait_protocol::wire::locks::{Busy, Grant, LockCall, LockKey, LockKind, Ruling, Span, Tellers, Version};
+use plait_protocol::wire::locks::{
+    Busy, Grant, LockCall, LockKey, LockKind, LockResult, Span, Tellers, Version,
+};
 use plait_protocol::{Error, Now};
 use tokio::sync::oneshot;
 
@@ -21,8 +23,8 @@ pub(crate) use self::trees::Trees;
 use crate::port::{self, Calling, Machine, unexpected};
 use crate::{Result, Session};
 
-fn ruling(response: Response) -> Result<Ruling> {
-    if let Value::Lock(ruling) = response.value { Ok(ruling) } else { Err(unexpected()) }
+fn lock_result(response: Response) -> Result<LockResult> {
+    if let Value::Lock(lock_result) = response.value { Ok(lock_result) } else { Err(unexpected()) }
 }
 
 fn contended() -> Error {
@@ -70,10 +72,10 @@ impl Session {
 
     async fn conflict(&self, ask: impl Fn() -> Calling) -> Result<Option<Busy>> {
         self.persist(|| async {
-            Ok(match ruling(ask().await?)? {
-                Ruling::Yes { .. } => Some(None),
-                Ruling::Busy(busy) => Some(Some(busy)),
-                Ruling::Again | Ruling::Lost | Ruling::Recalled(_) => None,
+            Ok(match lock_result(ask().await?)? {
+                LockResult::Yes { .. } => Some(None),
+                LockResult::Busy(busy) => Some(Some(busy)),
+                LockResult::Again | LockResult::Lost | LockResult::Recalled(_) => None,
             })
         })
         .await
@@ -109,7 +111,7 @@ impl Session {
     }
 
     /// Has those who find the lock busy told that a close may be about to end it. Gives a number for
-    /// [`Self::end_closing`], and a future for when the panel knows.
+    /// [`Self::end_closing`], and a future for when the voter group knows.
     pub fn begin_closing(&self, key: LockKey) -> (Version, impl Future<Output = Result<()>> + use<>) {
         let (waiter, awaited) = oneshot::channel();
         let deadline = self.deadline();
@@ -154,7 +156,7 @@ impl Session {
             } else {
                 return Err(unexpected());
             };
-            if let Ruling::Yes { enough } = ruling(response)? {
+            if let LockResult::Yes { enough } = lock_result(response)? {
                 return Ok(!are_covered(&enough, &marks));
             } else if self.port().now() >= deadline {
                 return Err(Error::Unavailable(format!("another session is still moving {name:?}")));
@@ -190,8 +192,8 @@ impl Session {
         let key = LockKey::new(LockKind::Name, path);
         async move {
             let look = || async {
-                let Ruling::Yes { enough } =
-                    ruling(session.call(Call::Lock(LockCall::Look(key, tellers))).await?)?
+                let LockResult::Yes { enough } =
+                    lock_result(session.call(Call::Lock(LockCall::Look(key, tellers))).await?)?
                 else {
                     return Ok(None);
                 };
@@ -221,7 +223,7 @@ impl Session {
         try_join_all(grants.into_iter().map(|grant| self.confirm_lock(grant.key))).await.map(drop)
     }
 
-    /// Fails unless the lock's panel says that what the session holds of it still stands.
+    /// Fails unless the lock's voter group says that what the session holds of it still stands.
     pub async fn confirm_lock(&self, key: LockKey) -> Result<()> {
         let grant = || self.port().inspect(|machine| machine.grant(key));
         let Some(asked) = grant()? else { return Ok(()) };

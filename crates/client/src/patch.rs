@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
+use plait_model::byte_mask::ByteMask;
 use plait_model::query::File;
-use plait_model::stencil::Stencil;
 use plait_model::{Path, Piece};
 use plait_protocol::wire::client::Read;
 
@@ -22,7 +22,7 @@ impl Reader {
             .await
     }
 
-    /// The stencil and the bytes for a [`Write::Patch`](crate::Write::Patch) that changes the file only at `changed`,
+    /// The byte mask and the bytes for a [`Write::Patch`](crate::Write::Patch) that changes the file only at `changed`,
     /// which count from `offset`, as `data` does. That is at most a block long.
     pub async fn patch(
         &self,
@@ -30,7 +30,7 @@ impl Reader {
         offset: u64,
         data: &[u8],
         changed: &[usize],
-    ) -> Result<(Stencil, Vec<u8>)> {
+    ) -> Result<(ByteMask, Vec<u8>)> {
         let (view, len) = (self.fixed().await?, data.len() as u64);
         let (file, mut contents) = futures::try_join!(
             view.file(Read::Pieces { path: path.clone(), offset, len }),
@@ -43,6 +43,6 @@ impl Reader {
         }
         bytes.resize(data.len(), 0);
         changed.iter().for_each(|&at| bytes[at] = data[at]);
-        Ok((Stencil::new(changed.iter().copied(), under), bytes))
+        Ok((ByteMask::new(changed.iter().copied(), under), bytes))
     }
 }

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use plait_model::{CutName, Path, path};
 use plait_protocol::Now;
 use plait_protocol::wire::client::{Call, Value};
-use plait_protocol::wire::locks::{LockCall, Ruling};
+use plait_protocol::wire::locks::{LockCall, LockResult};
 use plait_protocol::wire::read_leases::{LeaseCall, MOST_AT_ONCE, Notice, PollId, Scope, TERM};
 
 use crate::port::{Calling, Machine, unexpected};
@@ -103,7 +103,7 @@ impl ReadLeases {
     ) -> Result<()> {
         let asked = self.session.port().now();
         if self.held().is_some()
-            && let Value::Lock(Ruling::Yes { enough }) =
+            && let Value::Lock(LockResult::Yes { enough }) =
                 self.session.about_leases(LeaseCall::Take(scope)).await?.value
         {
             catch_up(enough).await;
@@ -119,7 +119,7 @@ impl ReadLeases {
 
     /// Waits for recalls, and ends their leases. Each is to be [confirmed](Self::confirm).
     pub async fn next_recalls(&self) -> Result<Vec<(PollId, Notice)>> {
-        let Value::Lock(Ruling::Recalled(recalls)) =
+        let Value::Lock(LockResult::Recalled(recalls)) =
             self.session.about_leases(LeaseCall::Listen).await?.value
         else {
             return Err(unexpected());

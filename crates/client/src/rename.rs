@@ -9,7 +9,7 @@ mod writers;
 
 use std::collections::BTreeSet;
 
-use plait_model::change::{Freight, Moved, meta_bytes};
+use plait_model::change::{Moved, MovedData, meta_bytes};
 use plait_model::late::Departure;
 use plait_model::lost::vacant;
 use plait_model::origin::Identity;
@@ -78,7 +78,7 @@ impl Relocation {
 struct FirstRead {
     view: Reader,
     layout: Option<File>,
-    /// [`Freight::losses`], from before it.
+    /// [`MovedData::losses`], from before it.
     losses: u32,
 }
 
@@ -91,7 +91,7 @@ struct Plan {
     dirs: Vec<(Stat, usize, usize)>,
     /// The empty directory whose record it replaces.
     replaced: Option<Path>,
-    /// [`Freight::losses`], from before the view was read.
+    /// [`MovedData::losses`], from before the view was read.
     losses: u32,
     links: Links,
     /// It has come to a directory's entries, whose new paths its view shows as vacant.
@@ -114,7 +114,7 @@ impl Plan {
             _ => 0,
         };
         let sessions = change.moved().map_or(0, |moved| moved.seen.len());
-        let ranges = change.freight().map_or(0, |freight| freight.ranges.len());
+        let ranges = change.moved_data().map_or(0, |moved_data| moved_data.ranges.len());
         let size = path.as_bytes().len() + meta + 32 * (1 + change.pieces().len() + sessions + ranges);
         // It stays with the put before it, so that no loss of a batch takes a file from both of its paths.
         if size > self.room && change.moved().is_none() {
@@ -129,7 +129,7 @@ impl Plan {
     async fn add(&mut self, view: &Reader, file: File, to: Path, kind: Relocation) -> Result<()> {
         let File { stat, pieces, moved, vouchers } = view.whole_layout(file).await?;
         let departures = (!kind.keeps_source())
-            .then(|| parts::departures(&stat, moved, &Freight::of(&pieces, self.losses)));
+            .then(|| parts::departures(&stat, moved, &MovedData::of(&pieces, self.losses)));
         let mut departures = departures.unwrap_or_default();
         let mut attrs = kind.attrs_of(&stat, &to, &mut self.links);
         if self.is_below_top {
@@ -346,7 +346,7 @@ impl Session {
                     queued.push(self.queue(view.removal(&Path::file(dir)?, bare_departure())).await?);
                 }
             }
-            for change in parts::departures(&stat, moved, &Freight::default()) {
+            for change in parts::departures(&stat, moved, &MovedData::default()) {
                 queued.push(self.queue(view.removal(&stat.path, change)).await?);
             }
         }
@@ -361,7 +361,7 @@ impl Session {
         let mut view = self.latest();
         let Some(file) = view.request_file(Read::Layout(path.clone())).await? else { return Ok(Vec::new()) };
         let File { stat, moved, .. } = view.whole_layout(file).await?;
-        let changes = parts::departures(&stat, moved, &Freight::default()).into_iter();
+        let changes = parts::departures(&stat, moved, &MovedData::default()).into_iter();
         Ok(changes.map(|change| view.removal(path, change.split_file().0)).collect())
     }
 

@@ -8,9 +8,9 @@ use std::task::{Context, Poll};
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use plait_model::access::Voucher;
+use plait_model::byte_mask::ByteMask;
 use plait_model::change::{Amendment, Payload};
 use plait_model::compression::looks_compressible;
-use plait_model::stencil::Stencil;
 use plait_model::{Attrs, Change, Kind, Moved, OrderKey, Path, Piece, late, limits};
 use plait_protocol::Error;
 use plait_protocol::session::{Draft, Lease, Outcome};
@@ -39,7 +39,7 @@ pub enum Write {
     Patch {
         born: OrderKey,
         offset: u64,
-        stencil: Box<Stencil>,
+        byte_mask: Box<ByteMask>,
     },
 }
 
@@ -56,8 +56,8 @@ impl Write {
             Write::ToFile { born, offset } => {
                 offset.map_or(Write::Append, Write::At).change(pieces).to_file(born)
             }
-            Write::Patch { born, offset, stencil } => {
-                Change::ToFile { born, amendment: Amendment::Patch { offset, pieces, stencil } }
+            Write::Patch { born, offset, byte_mask } => {
+                Change::ToFile { born, amendment: Amendment::Patch { offset, pieces, byte_mask } }
             }
         }
     }

@@ -2,30 +2,30 @@
 
 use plait_model::NodeId;
 use plait_model::disk::{Job, Outcome};
-use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::peer::{CutterCall, Message};
+use plait_protocol::wire::read_barrier::ReadBarrier;
 use plait_protocol::wire::round::ToVoter;
 use plait_protocol::wire::round::demand::Demand;
-use plait_protocol::wire::roundup::Roundup;
 use plait_protocol::wire::tails::Tails;
 
 use crate::copies::outcomes;
 use crate::input::Input;
 use crate::lane::queued::SecondCopy;
-use crate::lane::roundup;
+use crate::lane::read_barrier;
 use crate::round::voter::{self, Route};
-use crate::round::{briefings, relay, topologies};
+use crate::round::{directory_requests, relay, topologies};
 use crate::state::io::{IndexOutcome, Output};
 use crate::{Node, home};
 
 impl Node {
-    /// During an inquest all inputs wait, but for those that it takes and those that this gives back.
+    /// During a tail recovery all inputs wait, but for those that it takes and those that this gives back.
     pub(super) fn screen(&mut self, input: Input) -> Option<Input> {
-        match (&mut self.inquest, input) {
-            (Some(inquest), Input::Peer(from, Message::Tails(Tails::Copied { asker, lanes }))) => {
-                inquest.copied(&mut self.cx, from, asker, lanes)
+        match (&mut self.tail_recovery, input) {
+            (Some(tail_recovery), Input::Peer(from, Message::Tails(Tails::Copied { asker, lanes }))) => {
+                tail_recovery.copied(&mut self.cx, from, asker, lanes)
             }
-            (Some(inquest), Input::Disk(Outcome::Truncated { lane, ranges })) => {
-                inquest.truncated(&mut self.cx, lane, &ranges)
+            (Some(tail_recovery), Input::Disk(Outcome::Truncated { lane, ranges })) => {
+                tail_recovery.truncated(&mut self.cx, lane, &ranges)
             }
             (_, input @ Input::Peer(_, Message::Tails(Tails::AskCopied { .. }))) => return Some(input),
             (_, input @ Input::Disk(Outcome::Broken(_))) => return Some(input),
@@ -112,11 +112,11 @@ impl Node {
         let Some(message) = self.topologies.screen(cx, from, message) else { return };
         let Some(message) = self.voter.absences.screen(cx, from, message) else { return };
         match message {
-            Message::Copy { run, after, hurried, is_spare, bar_checksum, restarts } => {
-                let (keeper, lane, batches) = (from, run.lane, run.verify());
+            Message::Copy { run, after, hurried, is_spare, prepared_floor_checksum, restarts } => {
+                let (primary, lane, batches) = (from, run.lane, run.verify());
                 self.holder.copy(
                     cx,
-                    SecondCopy { keeper, lane, batches, after, is_spare, bar_checksum, restarts },
+                    SecondCopy { primary, lane, batches, after, is_spare, prepared_floor_checksum, restarts },
                     hurried,
                 )
             }
@@ -125,34 +125,34 @@ impl Node {
             Message::Answered { id, answers } if self.guard.has_asked(id) => {
                 self.guard.answered(cx, id, answers)
             }
-            Message::Copied { lane, range, bar, restarts } => {
-                cx.raise_bar(bar);
-                self.keepers.copied(cx, (from, restarts), lane, &range)
+            Message::Copied { lane, range, prepared_floor, restarts } => {
+                cx.raise_prepared_floor(prepared_floor);
+                self.primaries.copied(cx, (from, restarts), lane, &range)
             }
             Message::Tails(it) => {
                 if let Tails::AskCopied { .. } = it {
                     self.holder.drop_copies_from(from);
                 }
-                self.copies.receive(cx, &self.keepers, self.home.lanes(), from, it)
+                self.copies.receive(cx, &self.primaries, self.home.lanes(), from, it)
             }
             Message::Pull(pull) => self.shipper.pull(cx, from, pull),
             Message::Awaited(lane) => cx.note_awaited(lane),
             Message::Stop { stream } => self.shipper.stop(from, stream),
             Message::Shipped { stream, after, run, head } => {
                 let batches = run.verify();
-                if let Some(keeper) = self.keepers.get_mut(run.lane) {
+                if let Some(primary) = self.primaries.get_mut(run.lane) {
                     self.holder.note_growth(cx.now(), run.lane);
-                    keeper.shipped(cx, stream, (after, &batches), head);
+                    primary.shipped(cx, stream, (after, &batches), head);
                 }
                 self.repairer.shipped(cx, run.lane, stream, (after, &batches));
             }
             Message::Idle { stream, lane, at, live } => {
-                if let Some(keeper) = self.keepers.get_mut(lane) {
-                    keeper.idle(cx, from, stream, at, live);
+                if let Some(primary) = self.primaries.get_mut(lane) {
+                    primary.idle(cx, from, stream, at, live);
                 }
                 self.repairer.idle(cx, lane, from, stream, at, live);
             }
-            Message::Keep(lane) => self.keepers.keep_for_neighbour(cx.now(), lane),
+            Message::Keep(lane) => self.primaries.keep_for_neighbour(cx.now(), lane),
             Message::Repair(orders) => self.repairer.order(cx, orders),
             Message::Fetch { id, blocks, late } => {
                 cx.note_late_reads(from.site, late);
@@ -160,17 +160,17 @@ impl Node {
             }
             Message::Suspect { lane, offset } => cx.submit(Job::Verify { lane, offset }),
             Message::Feed(feeds) => feeds.into_iter().for_each(|feed| self.shards.feed(cx, feed, false)),
-            Message::PassOn(feeds) => self.keepers.courier.take(cx, feeds),
+            Message::PassOn(feeds) => self.primaries.feed_relay.take(cx, feeds),
             Message::Scan { lane, range, shard } => self.holder.scan(cx, from, lane, range, shard),
             Message::ScannedEntries(feed) => {
-                if let Some(keeper) = self.keepers.get_mut(feed.lane) {
-                    keeper.scouted(cx, &feed);
+                if let Some(primary) = self.primaries.get_mut(feed.lane) {
+                    primary.prefetched(cx, &feed);
                 }
                 self.shards.feed(cx, feed, true)
             }
             Message::ScannedNeeds { lane, range, needs, cleared, sealed } => {
-                if let Some(keeper) = self.keepers.get_mut(lane) {
-                    keeper.scanned(cx, range, needs, &cleared, sealed);
+                if let Some(primary) = self.primaries.get_mut(lane) {
+                    primary.scanned(cx, range, needs, &cleared, sealed);
                 }
             }
             Message::Query { id, shard, scope, asks } => {
@@ -192,22 +192,25 @@ impl Node {
                     answers.into_iter().for_each(|(from, message)| cutter.receive(cx, from, message));
                 }
             }
-            Message::Lasting(message) => self.errand(from, false, Errand::Lasting(message)),
-            Message::Errand { from, forwarded, errand } => self.errand(from, forwarded, errand),
+            Message::Lasting(message) => self.cutter_call(from, false, CutterCall::Lasting(message)),
+            Message::CutterCall { from, forwarded, cutter_call } => {
+                self.cutter_call(from, forwarded, cutter_call)
+            }
             Message::PassOnFlushed(to, id) => relay::pass_on(cx, from, to, Message::Flushed(id)),
-            Message::PassOnErrand(to, errand) => {
-                relay::pass_on(cx, from, to, Message::Errand { from, forwarded: false, errand })
+            Message::PassOnCutterCall(to, cutter_call) => {
+                relay::pass_on(cx, from, to, Message::CutterCall { from, forwarded: false, cutter_call })
             }
             Message::AskTime(id) => home::tell_time(cx, from, id),
-            Message::Roundup(Roundup::Ask { notes, .. }) if self.home.doubts.knows_erased(&notes) => {}
-            Message::Roundup(Roundup::Ask { id, container, ends_doubts, .. }) => {
-                let own = (self.home.lanes(), self.home.locks.has_passages());
-                roundup::answer(cx, &self.keepers, own, (from, id), container, ends_doubts)
+            Message::ReadBarrier(ReadBarrier::Ask { notes, .. }) if self.home.doubts.knows_erased(&notes) => {
             }
-            Message::Roundup(Roundup::Count { id, with_cut, survey }) => {
-                self.home.count(cx, &self.keepers, from, id, with_cut, survey)
+            Message::ReadBarrier(ReadBarrier::Ask { id, container, ends_doubts, .. }) => {
+                let own = (self.home.lanes(), self.home.locks.has_pending_writes());
+                read_barrier::answer(cx, &self.primaries, own, (from, id), container, ends_doubts)
             }
-            Message::Roundup(_)
+            Message::ReadBarrier(ReadBarrier::Count { id, with_cut, survey }) => {
+                self.home.count(cx, &self.primaries, from, id, with_cut, survey)
+            }
+            Message::ReadBarrier(_)
             | Message::Locks(_)
             | Message::Answered { .. }
             | Message::Fetched { .. }
@@ -224,15 +227,15 @@ impl Node {
         match demand {
             Demand::Probe { id, topology, of } => self.voter.probes.asked(cx, (from, id), topology, of),
             Demand::Newest { id, newest } => self.voter.probes.answered(cx, from, id, newest),
-            Demand::Awaited(lane, end) => self.hastener.awaited(cx, lane, end),
+            Demand::Awaited(lane, end) => self.cut_demand.awaited(cx, lane, end),
             Demand::Fed(lane, end) => self.cutter.iter_mut().for_each(|it| it.hasten(cx, lane, end)),
         }
     }
 
-    fn errand(&mut self, from: NodeId, forwarded: bool, errand: Errand) {
+    fn cutter_call(&mut self, from: NodeId, forwarded: bool, cutter_call: CutterCall) {
         match &mut self.cutter {
-            Some(cutter) => cutter.errand(&mut self.cx, from, errand),
-            None => self.voter.forward(&mut self.cx, from, forwarded, errand),
+            Some(cutter) => cutter.cutter_call(&mut self.cx, from, cutter_call),
+            None => self.voter.forward(&mut self.cx, from, forwarded, cutter_call),
         }
     }
 
@@ -244,7 +247,7 @@ impl Node {
                 self.voter.polled(cx, route, &poll);
                 if self.voter.follows(poll.round.term) {
                     self.member.polled(cx, route, &poll);
-                    self.keepers.outbound.polled(cx, poll.busy);
+                    self.primaries.outbound.polled(cx, poll.busy);
                 }
                 self.shards.want(cx, &poll.unindexed);
                 let progress = self.progress(&poll);
@@ -253,13 +256,22 @@ impl Node {
             ToVoter::Survey(survey) => self.member.surveyed(cx, route, survey),
             ToVoter::Await(ends) => self.member.await_ends(cx, ends),
             ToVoter::Revise { revision, kept } => self.member.revised(cx, revision, kept),
-            ToVoter::Propose { name, base, change, elsewhere, bar, forsaken, seen, hollow } => {
+            ToVoter::Propose {
+                name,
+                base,
+                change,
+                elsewhere,
+                prepared_floor,
+                superseded,
+                seen,
+                metadata_only,
+            } => {
                 cx.note_seen(seen);
-                cx.raise_bar(bar);
-                if voter::drops_stored_cut(cx, base, &change, forsaken.as_deref()) {
-                    self.keepers.start_over(cx);
+                cx.raise_prepared_floor(prepared_floor);
+                if voter::drops_stored_cut(cx, base, &change, superseded.as_deref()) {
+                    self.primaries.start_over(cx);
                 }
-                self.voter.hear_of_copies(name, hollow);
+                self.voter.hear_of_copies(name, metadata_only);
                 self.voter.proposed(cx, route, name, base, change, elsewhere)
             }
             ToVoter::Publish { name, tickets, policy } => {
@@ -269,7 +281,7 @@ impl Node {
                 self.voter.publish(cx, route, name, tickets.get(&cx.me()).copied())
             }
             ToVoter::Directory { term, news, onward } => {
-                briefings::pass_on(cx, term, &news, &onward);
+                directory_requests::pass_on(cx, term, &news, &onward);
                 self.voter.learn(cx, term, &news);
             }
         }

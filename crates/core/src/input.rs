@@ -13,7 +13,7 @@ pub enum Input {
     Peer(NodeId, Message),
     Connected(ConnId, Principal),
     Request(ConnId, Request),
-    /// From a [`crate::Shortcut`].
+    /// From a [`crate::FastPath`].
     Unfinished(Unfinished),
     Disconnected(ConnId),
     Disk(disk::Outcome),

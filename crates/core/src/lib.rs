@@ -5,10 +5,10 @@
 
 mod access;
 mod copies;
+mod cut_demand;
 mod cutter;
 mod dispatch;
 mod floor;
-mod hastener;
 mod home;
 mod index;
 mod input;
@@ -33,17 +33,17 @@ use plait_protocol::wire::client::Reply;
 use self::access::Guard;
 use self::copies::Reclaimer;
 use self::copies::repair::Repairer;
+use self::cut_demand::CutDemand;
 use self::cutter::Cutter;
 use self::cutter::election::Election;
 use self::floor::Member;
-use self::hastener::Hastener;
 use self::home::Home;
-pub use self::home::{Local, Passed, Shortcut, Taken, Unfinished};
+pub use self::home::{FastPath, Local, Passed, Taken, Unfinished};
 use self::index::shards::Shards;
 pub use self::input::Input;
 use self::lane::holder::Holder;
-use self::lane::keeper::Keepers;
-use self::lane::tails::{Copies, Inquest};
+use self::lane::primary::Primaries;
+use self::lane::tails::{Copies, TailRecovery};
 use self::lane::unheard::Unheard;
 use self::round::relay::Relay;
 use self::round::topologies::Topologies;
@@ -61,13 +61,13 @@ pub struct Node {
     cx: Context,
     guard: Guard,
     home: Home,
-    keepers: Keepers,
+    primaries: Primaries,
     shipper: Shipper,
     standby: Standby,
     holder: Holder,
     copies: Copies,
-    inquest: Option<Inquest>,
-    /// What has come during the inquest.
+    tail_recovery: Option<TailRecovery>,
+    /// What has come during the tail recovery.
     deferred: Vec<Input>,
     repairer: Repairer,
     shards: Shards,
@@ -75,7 +75,7 @@ pub struct Node {
     voter: Voter,
     member: Member,
     relay: Relay,
-    hastener: Hastener,
+    cut_demand: CutDemand,
     election: Election,
     cutter: Option<Cutter>,
     next_tick: Now,
@@ -96,17 +96,17 @@ impl Node {
         let (replicas, had_data) = (std::mem::take(&mut setup.replicas), setup.disk.cut.is_some());
         let (counts, notes) = (std::mem::take(&mut setup.disk.counts), std::mem::take(&mut setup.disk.notes));
         let mut cx = Context::new(setup, placed, clocks);
-        let (mut keepers, mut shards) = (Keepers::default(), Shards::default());
+        let (mut primaries, mut shards) = (Primaries::default(), Shards::default());
         replicas.into_iter().for_each(|shard| shards.open(&mut cx, shard));
         let mut node = Self {
             guard: Guard::new(&mut cx, counts),
-            home: Home::new(&mut cx, &mut keepers),
-            keepers,
+            home: Home::new(&mut cx, &mut primaries),
+            primaries,
             shipper: Shipper::default(),
             standby: Standby::default(),
             holder: Holder::default(),
             copies: Copies::default(),
-            inquest: Inquest::new(&cx),
+            tail_recovery: TailRecovery::new(&cx),
             deferred: Vec::new(),
             repairer: Repairer::default(),
             shards,
@@ -114,7 +114,7 @@ impl Node {
             voter: Voter::new(&mut cx, had_data, notes),
             member: Member::new(&cx),
             relay: Relay::default(),
-            hastener: Hastener::default(),
+            cut_demand: CutDemand::default(),
             election: Election::new(clocks.now),
             cutter: None,
             next_tick: clocks.now,
@@ -149,8 +149,8 @@ impl Node {
     }
 
     /// The owner takes these with the outputs. It may offer a request to any of them before it gives that to the node.
-    pub fn new_shortcuts(&mut self) -> impl Iterator<Item = Arc<Shortcut>> {
-        self.home.reads.new_shortcuts.drain(..)
+    pub fn new_fast_paths(&mut self) -> impl Iterator<Item = Arc<FastPath>> {
+        self.home.reads.new_fast_paths.drain(..)
     }
 
     /// While it is, the owner should read no more requests from this connection.
@@ -206,8 +206,8 @@ impl Node {
     }
 
     /// What the site's cut must cover for the node to serve reads.
-    pub fn bar(&self) -> &Arc<Cut> {
-        &self.cx.floor().pledge.bar
+    pub fn prepared_floor(&self) -> &Arc<Cut> {
+        &self.cx.floor().pledge.prepared_floor
     }
 
     fn set_clocks(&mut self, clocks: Clocks) {
@@ -227,7 +227,7 @@ impl Node {
     }
 
     pub fn handle(&mut self, clocks: Clocks, input: Input) {
-        let input = if self.inquest.is_some() {
+        let input = if self.tail_recovery.is_some() {
             self.screen(input)
         } else {
             self.set_clocks(clocks);
@@ -247,10 +247,14 @@ impl Node {
 
     /// Does all that is due.
     pub fn advance(&mut self, clocks: Clocks) {
-        if self.inquest.take_if(|inquest| inquest.advance(&mut self.cx, clocks.now)).is_some() {
+        if self
+            .tail_recovery
+            .take_if(|tail_recovery| tail_recovery.advance(&mut self.cx, clocks.now))
+            .is_some()
+        {
             self.cx.wake_now();
             std::mem::take(&mut self.deferred).into_iter().for_each(|input| self.handle(clocks, input));
-        } else if self.inquest.is_some() {
+        } else if self.tail_recovery.is_some() {
             return;
         }
         self.set_clocks(clocks);
@@ -262,11 +266,11 @@ impl Node {
             }
             let cx = &mut self.cx;
             cx.io_mut().wake = self.next_tick;
-            self.keepers.advance(cx);
+            self.primaries.advance(cx);
             self.guard.advance(cx, &mut self.voter, &mut self.home);
-            self.home.advance(cx, &mut self.voter, &mut self.keepers);
-            self.shipper.advance(cx, |lane| self.keepers.get(lane));
-            self.hastener.advance(cx, &self.voter, &mut self.keepers);
+            self.home.advance(cx, &mut self.voter, &mut self.primaries);
+            self.shipper.advance(cx, |lane| self.primaries.get(lane));
+            self.cut_demand.advance(cx, &self.voter, &mut self.primaries);
             self.repairer.advance(cx);
             self.shards.advance(cx);
             self.voter.advance(cx, self.shards.has_news);
@@ -288,7 +292,7 @@ impl Node {
         if let Some(cutter) = &mut self.cutter {
             cutter.tick(cx);
         }
-        self.keepers.tick(cx);
+        self.primaries.tick(cx);
         self.standby.tick(cx);
         self.copies.tick(cx);
         self.shards.tick(cx, quorate);
@@ -296,11 +300,11 @@ impl Node {
         self.guard.tick(cx, &self.voter);
         self.unheard.tick(cx);
         self.home.tick(cx, &mut self.voter);
-        let ends = self.home.lanes().map(|lane| (lane, self.keepers.get(lane).map_or(0, |it| it.next())));
+        let ends = self.home.lanes().map(|lane| (lane, self.primaries.get(lane).map_or(0, |it| it.next())));
         let is_witness = self.voter.is_witness(cx);
         self.voter.absences.tick(cx, is_witness, ends);
         let (leases, writes) = (&mut self.home.leases, &mut self.home.writes);
-        self.member.tick(cx, leases, |bar| writes.borrowed(bar));
+        self.member.tick(cx, leases, |prepared_floor| writes.borrowed(prepared_floor));
         self.topologies.tick(cx, quorate, self.cutter.is_some());
     }
 }

@@ -1,7 +1,7 @@
 //! Gathers what the node's roles have to tell the cutter in a round.
 
 use plait_model::LaneId;
-use plait_protocol::wire::round::{Card, OPEN, Poll};
+use plait_protocol::wire::round::{NodeReport, OPEN, Poll};
 
 use crate::Node;
 use crate::round::voter::Progress;
@@ -9,18 +9,18 @@ use crate::round::voter::Progress;
 impl Node {
     pub(super) fn progress(&mut self, poll: &Poll) -> Progress {
         let cx = &mut self.cx;
-        let offers = self.keepers.offers(cx, poll.is_brief);
-        let (mut holdings, mut tails) = self.holder.advertised(cx, &self.keepers);
+        let offers = self.primaries.offers(cx, poll.is_brief);
+        let (mut holdings, mut tails) = self.holder.advertised(cx, &self.primaries);
         // Early sessions end by how far the survivors have a retired site's lanes. So those have an open end only while
         // batches wait for the disk.
         let is_over = |&mut (lane, _): &mut (LaneId, _)| {
-            cx.topology().is_retired(lane.author().site) && self.keepers.waiting().all(|it| it.0 != lane)
+            cx.topology().is_retired(lane.author().site) && self.primaries.waiting().all(|it| it.0 != lane)
         };
         for (lane, tail) in tails.extract_if(.., is_over) {
             holdings.entry(lane).and_modify(|held| held.remove(tail..OPEN));
         }
         let (incarnation, lanes) = (self.voter.witness.incarnation, self.home.lanes().to_vec());
-        let card = Card {
+        let node_report = NodeReport {
             incarnation,
             lanes,
             standing: cx.disk().standing(cx.now()),
@@ -38,11 +38,11 @@ impl Node {
             stuck: self.shards.stuck(),
             holdings,
             in_doubt: cx.disk().uncounted(),
-            excused: cx.disk().thinning.excused.clone(),
-            gone: cx.disk().thinning.gone.clone(),
-            hollow: cx.disk().thinning.hollow.clone(),
+            excused: cx.disk().compaction.excused.clone(),
+            gone: cx.disk().compaction.gone.clone(),
+            metadata_only: cx.disk().compaction.metadata_only.clone(),
         };
         let checked = self.reclaimer.sweeper.checked(cx, poll.round.term);
-        Progress { offers, indexed: self.shards.indexed(cx), card, tails, checked }
+        Progress { offers, indexed: self.shards.indexed(cx), node_report, tails, checked }
     }
 }

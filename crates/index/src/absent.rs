@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use plait_model::change::Freight;
+use plait_model::change::MovedData;
 use plait_model::ranges::LaneRanges;
 use plait_model::topology::Lost;
 use plait_model::{Block, LaneId, Offset, Time};
@@ -35,16 +35,17 @@ impl<'a> Absent<'a> {
     }
 
     /// When some of it was first declared lost, since its rename.
-    pub fn loss_of(&self, freight: &Freight) -> Option<Time> {
-        let is_hit = |lost: &&Lost| freight.ranges.iter().any(|(lane, range)| overlaps(lost, *lane, range));
-        self.lost.iter().skip(freight.losses as usize).find(is_hit).map(|lost| lost.time)
+    pub fn loss_of(&self, moved_data: &MovedData) -> Option<Time> {
+        let is_hit =
+            |lost: &&Lost| moved_data.ranges.iter().any(|(lane, range)| overlaps(lost, *lane, range));
+        self.lost.iter().skip(moved_data.losses as usize).find(is_hit).map(|lost| lost.time)
     }
 
-    pub fn lacked_of(&self, freight: &Freight) -> LaneRanges {
+    pub fn lacked_of(&self, moved_data: &MovedData) -> LaneRanges {
         let lacked = |&(lane, ref range): &(_, Range<_>)| {
             self.lacked.of(lane).within(range.clone()).map(move |range| (lane, range))
         };
-        freight.ranges.iter().flat_map(lacked).collect()
+        moved_data.ranges.iter().flat_map(lacked).collect()
     }
 }
 

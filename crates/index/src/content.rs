@@ -152,7 +152,7 @@ impl Reader<'_> {
     pub fn lay(&self, name: &[u8], record: &Record, edit: Edit, window: &mut Window) -> Result<()> {
         window.erase(edit.erased);
         let (written, base) = (window.clip(&edit.written), edit.written.start);
-        let patched = record.stencil.as_ref().map(|it| window.patched(written.clone(), base, it));
+        let patched = record.byte_mask.as_ref().map(|it| window.patched(written.clone(), base, it));
         for part in patched.iter().flat_map(Ranges::iter).chain(patched.is_none().then_some(written)) {
             let written = window.clip(&part);
             if written.is_empty() {
@@ -186,6 +186,6 @@ impl Reader<'_> {
         let born = version.state.inode.as_ref().map(|inode| inode.born);
         let earlier = |session| version.mask.last_of(session).filter(|&key| Some(key) > born);
         let seen = seen.into_values().flat_map(|key| earlier(key.session).into_iter().chain([key]));
-        Ok(Moved { through: version.floor.max(version.hollow_put), seen: seen.collect() })
+        Ok(Moved { through: version.floor.max(version.metadata_only_put), seen: seen.collect() })
     }
 }

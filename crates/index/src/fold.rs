@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use plait_model::byte_mask::ByteMask;
 use plait_model::change::meta_bytes;
 use plait_model::incarnation::{self, Incarnation, Write};
 use plait_model::origin::{Identity, rename_tag};
 use plait_model::query::{Lineage, Stat};
-use plait_model::stencil::Stencil;
 use plait_model::ties::{History, Relisting, Ties};
 use plait_model::{Block, Change, Kind, Meta, Moved, OrderKey, Path, Piece, Ranges, SessionId, Time, limits};
 
@@ -440,9 +440,9 @@ impl Window {
     }
 
     /// The parts of `written` that a patch at `offset` decides: what it changed, and all where it repeats these pieces.
-    pub fn patched(&self, written: Range<u64>, offset: u64, stencil: &Stencil) -> Ranges {
+    pub fn patched(&self, written: Range<u64>, offset: u64, byte_mask: &ByteMask) -> Ranges {
         let mut same = Ranges::default();
-        for (lay, under) in stencil.under(offset) {
+        for (lay, under) in byte_mask.under(offset) {
             let Range { start, end } = lay.start.max(written.start)..lay.end.min(written.end);
             if start >= end {
                 continue;
@@ -465,7 +465,7 @@ impl Window {
         if same.covers(&written) {
             return same;
         }
-        let changed = stencil.changed(written.start - offset..written.end - offset);
+        let changed = byte_mask.changed(written.start - offset..written.end - offset);
         let changed: Ranges = changed.map(|at| offset + at..offset + at + 1).collect();
         Ranges::union(same.iter().chain(changed.iter()).collect())
     }

@@ -18,7 +18,7 @@ use crate::record::{Record, Records, Sight};
 use crate::summaries::{HotPath, Summaries, Summary, Unfolded};
 use crate::table::{Cursor, Table};
 use crate::tuning::Tuning;
-use crate::undoing::Sequel;
+use crate::undoing::LaterChange;
 use crate::vacancies::Vacancies;
 use crate::version::{Segment, Version, Wanted};
 
@@ -67,8 +67,8 @@ impl Descent {
         most_rows: usize,
         tuning: &Tuning,
     ) -> Result<Option<Self>> {
-        let (mut found, mut truncations, mut sequel) =
-            (Self::default(), Truncations::default(), Sequel::default());
+        let (mut found, mut truncations, mut later_change) =
+            (Self::default(), Truncations::default(), LaterChange::default());
         let (mut top, mut repairs) = (summary.map(|summary| summary.top), Repairs::default());
         while let Some(row @ (key, _)) = records.peek()? {
             if Some(key) <= found.start.floor {
@@ -84,19 +84,21 @@ impl Descent {
             if let Change::MovedAway(moved) = &record.change {
                 found.start.positions.extend(record.positions());
                 found.last_rename =
-                    found.last_rename.max(record.freight_lost.and(sequel.write)).max(Some(key));
-                if let Some(declared) = record.freight_lost.filter(|&declared| sequel.lets_undo(declared)) {
+                    found.last_rename.max(record.moved_data_lost.and(later_change.write)).max(Some(key));
+                if let Some(declared) =
+                    record.moved_data_lost.filter(|&declared| later_change.lets_undo(declared))
+                {
                     let (_, latest) = found.start.undone.get_or_insert((key, declared));
                     *latest = declared.max(*latest);
                     continue;
                 }
-                sequel.pass(&record);
+                later_change.pass(&record);
                 found.start.mask.add(key, moved);
                 found.start.floor = found.start.mask.through;
             } else if !found.start.mask.hides(key) {
-                sequel.pass(&record);
+                later_change.pass(&record);
                 let undone = summary.and_then(|summary| summary.version.undone);
-                if undone.is_some_and(|(_, declared)| !sequel.lets_undo(declared))
+                if undone.is_some_and(|(_, declared)| !later_change.lets_undo(declared))
                     || summary.is_some_and(|summary| repairs::may_overturn(&record, &summary.version))
                 {
                     top = None;
@@ -105,7 +107,7 @@ impl Descent {
                 if fold::resets(&record.change) && record.undated_loss.is_some() {
                     found.last_rename = found.newest;
                 }
-                if fold::resets(&record.change) && (!record.is_hollow || repairs.uphold(&record)) {
+                if fold::resets(&record.change) && (!record.is_metadata_only || repairs.uphold(&record)) {
                     found.start.floor = Some(key);
                 }
                 if truncations.pass(&record, summary.map(|summary| &*summary.version)) {
@@ -351,7 +353,7 @@ impl Reader<'_> {
                         && let Some(edit) = shape.apply(record)
                     {
                         undecided.remove(edit.erased);
-                        if record.stencil.is_none() {
+                        if record.byte_mask.is_none() {
                             undecided.remove(edit.written);
                         }
                     }

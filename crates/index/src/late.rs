@@ -9,7 +9,7 @@ use std::ops::Range;
 use plait_model::change::Verb;
 use plait_model::incarnation::{Incarnation, Write};
 use plait_model::late::{Departure, Fate, Writes};
-use plait_model::tenure::NEVER;
+use plait_model::lifespan::NEVER;
 use plait_model::{Change, Moved, OrderKey, Piece, Position, Time, codec, stored};
 use rustc_hash::FxHashMap;
 
@@ -20,7 +20,7 @@ use crate::key;
 use crate::reclaim::Pruned;
 use crate::record::{self, Record, Records, Sight};
 use crate::table::{Cursor, Rows, Table};
-use crate::undoing::Sequel;
+use crate::undoing::LaterChange;
 
 /// A record that is not in the table yet.
 pub struct Incoming<'a> {
@@ -126,16 +126,16 @@ impl Rename {
             return Ok(false);
         }
         let (view, lost) = (&pruned.by().floor.clone().into(), &pruned.lost());
-        let (mut cursor, mut sequel) = (Cursor::name(table, name)?, Sequel::default());
+        let (mut cursor, mut later_change) = (Cursor::name(table, name)?, LaterChange::default());
         let mut records = Records::new(&mut cursor, name, Sight { view, lost })?;
         while let Some(row) = records.peek()?.filter(|(key, _)| *key > self.began) {
             if let Some(record) = records.take(row)?
-                && !record.freight_lost.is_some_and(|declared| sequel.lets_undo(declared))
+                && !record.moved_data_lost.is_some_and(|declared| later_change.lets_undo(declared))
             {
                 if self.is_overtaken_by(&record) {
                     return Ok(true);
                 }
-                sequel.pass(&record);
+                later_change.pass(&record);
             }
         }
         Ok(false)

@@ -6,13 +6,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use plait_model::change::{Freight, Verb};
+use plait_model::byte_mask::ByteMask;
+use plait_model::change::{MovedData, Verb};
 use plait_model::codec::{self, Damaged};
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::incarnation;
 use plait_model::lost::vacant;
 use plait_model::ranges::LaneRanges;
-use plait_model::stencil::Stencil;
 use plait_model::stored;
 use plait_model::topology::Lost;
 use plait_model::{Block, Change, Cut, Offset, OrderKey, Piece, Position, SiteId, Time, View, late, limits};
@@ -82,7 +82,7 @@ pub struct Record {
     /// The hash of its pieces, if it is a put that expects a [vacant] path.
     pub vacant: Option<u64>,
     /// Which bytes of a write at an offset count, if not all do.
-    pub stencil: Option<Box<Stencil>>,
+    pub byte_mask: Option<Box<ByteMask>>,
     /// What a truncation through an open file takes even if it is void: in order, the highest of each log.
     pub seen: Option<Arc<Vec<Position>>>,
     /// It is an [`plait_model::change::Amendment::TruncateToZero`].
@@ -93,22 +93,22 @@ pub struct Record {
     /// The mode of the file, if this begins one and is no put.
     pub mode: Option<u16>,
     /// What a rename names at the new path.
-    pub freight: Option<Box<Freight>>,
+    pub moved_data: Option<Box<MovedData>>,
     /// See [`Change::parts`].
     parts: Option<(u8, u8)>,
-    /// When some of that or another of its parts was declared lost, or else what the site lacks of the freight. Both are known after a look.
-    pub freight_lost: Option<Time>,
-    pub freight_lacked: LaneRanges,
+    /// When some of that or another of its parts was declared lost, or else what the site lacks of the moved data. Both are known after a look.
+    pub moved_data_lost: Option<Time>,
+    pub moved_data_lacked: LaneRanges,
     position: Position,
     resent: Vec<Position>,
     /// In a late file, the [`key::partner`] of each copy.
     pub partners: Vec<Position>,
     pub in_parts: bool,
     /// It names bytes that are not to be had, so it takes no other version's place. See [`Self::look_for`].
-    pub is_hollow: bool,
+    pub is_metadata_only: bool,
     /// The site that wrote those bytes, if their loss is [undated](crate::compat::repairs).
     pub undated_loss: Option<SiteId>,
-    /// What began its file is lost, or is a hollow put. So it belongs to no file that began earlier.
+    /// What began its file is lost, or is a metadata-only put. So it belongs to no file that began earlier.
     pub is_orphan: bool,
     /// Some of its pieces are runs of zeros. That too is known only after a look.
     pub is_sparse: bool,
@@ -122,7 +122,7 @@ impl Record {
     pub fn decode(key: OrderKey, position: Position, value: &[u8]) -> Option<Self> {
         let (&flag, change) = value.split_first().filter(|(flag, _)| **flag != NO_CHANGE)?;
         let (is_marked, change) = (stored::is_marked(change), stored::decode(change).ok()?);
-        let stencil = change.stencil().cloned().map(Box::new);
+        let byte_mask = change.byte_mask().cloned().map(Box::new);
         let seen = change.seen().map(|seen| {
             let mut seen = seen.to_vec();
             keep_highest(&mut seen);
@@ -131,7 +131,7 @@ impl Record {
         let (truncates_to_zero, old_truncation) = (change.truncates_to_zero(), OldTruncation::of(&change));
         let rewrites_open_file = change.rewrites_open_file();
         let mode = if let Change::RewriteAs { mode } = change { Some(mode) } else { None };
-        let (freight, parts) = (change.freight().cloned().map(Box::new), change.parts());
+        let (moved_data, parts) = (change.moved_data().cloned().map(Box::new), change.parts());
         let ((mut change, to_file), mut vacant) = (change.split_file(), None);
         if is_marked && let Change::Put { attrs, .. } = &mut change {
             vacant = vacant::find(&attrs.meta);
@@ -143,21 +143,21 @@ impl Record {
             to_file,
             is_kept_if_void: is_marked,
             vacant,
-            stencil,
+            byte_mask,
             seen,
             truncates_to_zero,
             rewrites_open_file,
             old_truncation,
             mode,
-            freight,
+            moved_data,
             parts,
-            freight_lost: None,
-            freight_lacked: LaneRanges::default(),
+            moved_data_lost: None,
+            moved_data_lacked: LaneRanges::default(),
             position,
             resent: Vec::new(),
             partners: Vec::new(),
             in_parts: flag == IN_PARTS,
-            is_hollow: false,
+            is_metadata_only: false,
             undated_loss: None,
             is_orphan: false,
             is_sparse: false,
@@ -216,29 +216,29 @@ impl Record {
         Piece::total_size(self.change.pieces())
     }
 
-    /// Finds out whether it is hollow: whether a block that it names, or some of its freight, is `absent`.
+    /// Finds out whether it is metadata-only: whether a block that it names, or some of its moved data, is `absent`.
     /// Gives the number of its pieces.
     pub fn look_for(&mut self, table: &dyn Table, name: &[u8], absent: Absent) -> Result<usize> {
         if absent.is_empty() {
             return Ok(0);
-        } else if let Some(freight) = &self.freight {
+        } else if let Some(moved_data) = &self.moved_data {
             let broken = self.loss_of_a_part(
                 table,
                 name,
-                absent.lost.get(freight.losses as usize..).unwrap_or_default(),
+                absent.lost.get(moved_data.losses as usize..).unwrap_or_default(),
             )?;
-            self.freight_lost = absent.loss_of(freight).or(broken);
-            if self.freight_lost.is_none() {
-                self.freight_lacked = absent.lacked_of(freight);
+            self.moved_data_lost = absent.loss_of(moved_data).or(broken);
+            if self.moved_data_lost.is_none() {
+                self.moved_data_lacked = absent.lacked_of(moved_data);
             }
-            self.is_hollow = self.freight_lost.is_some() || !self.freight_lacked.is_empty();
-            return Ok(freight.ranges.len());
+            self.is_metadata_only = self.moved_data_lost.is_some() || !self.moved_data_lacked.is_empty();
+            return Ok(moved_data.ranges.len());
         }
-        let (mut is_hollow, mut is_sparse, mut undated_loss, mut pieces) = (false, false, None, 0);
+        let (mut is_metadata_only, mut is_sparse, mut undated_loss, mut pieces) = (false, false, None, 0);
         self.pieces(table, name, 0..self.size(), |_, piece| {
             pieces += 1;
             if let Some(block) = piece.block().filter(|&block| absent.has_some_of(block)) {
-                is_hollow = true;
+                is_metadata_only = true;
                 if absent.has_undated_loss_of(block) {
                     undated_loss = Some(block.lane.author().site);
                 }
@@ -246,11 +246,12 @@ impl Record {
             is_sparse |= piece.block().is_none();
             true
         })?;
-        (self.is_hollow, self.is_sparse, self.undated_loss) = (is_hollow, is_sparse, undated_loss);
+        (self.is_metadata_only, self.is_sparse, self.undated_loss) =
+            (is_metadata_only, is_sparse, undated_loss);
         if pieces >= limits::PIECES && matches!(self.change, Change::Put { .. }) {
             pieces += self.look_at_later_parts(table, name, absent)?;
         }
-        self.is_hollow |= self.loss_of_a_part(table, name, absent.lost)?.is_some();
+        self.is_metadata_only |= self.loss_of_a_part(table, name, absent.lost)?.is_some();
         Ok(pieces)
     }
 
@@ -280,7 +281,7 @@ impl Record {
         Ok(None)
     }
 
-    /// The put that begins a rename in several parts is hollow if any of them is. Gives the number of their pieces.
+    /// The put that begins a rename in several parts is metadata-only if any of them is. Gives the number of their pieces.
     fn look_at_later_parts(&mut self, table: &dyn Table, name: &[u8], absent: Absent) -> Result<usize> {
         let mut pieces = 0;
         for number in 1..=u8::MAX {
@@ -292,11 +293,11 @@ impl Record {
             let Some((mut part, _)) = row.flatten().filter(|(part, _)| part.key == order) else { continue };
             if part.to_file != Some(self.key) {
                 // Parts that 0.4.0 wrote name no put, so they would land in the earlier version.
-                self.is_hollow = false;
+                self.is_metadata_only = false;
                 break;
             }
             pieces += part.look_for(table, name, absent)?;
-            self.is_hollow |= part.is_hollow;
+            self.is_metadata_only |= part.is_metadata_only;
             self.undated_loss = self.undated_loss.or(part.undated_loss);
         }
         Ok(pieces)
@@ -304,7 +305,7 @@ impl Record {
 
     /// An append whose bytes are lost adds none.
     fn less_lost_append(mut self) -> Self {
-        if let (Change::Append { pieces }, true) = (&mut self.change, self.is_hollow) {
+        if let (Change::Append { pieces }, true) = (&mut self.change, self.is_metadata_only) {
             pieces.clear();
             self.in_parts = false;
         }
@@ -419,7 +420,7 @@ pub fn has_beginning(
             if matches!(copy.change, Change::Put { .. }) {
                 pieces += copy.look_for(table, name, absent)?;
             }
-            if !copy.is_hollow {
+            if !copy.is_metadata_only {
                 return Ok((true, pieces));
             }
         }
@@ -467,7 +468,7 @@ impl<'a, 'b> Records<'a, 'b> {
                 self.unseen.push((key, position));
             } else if partner.is_some_and(|partner| !self.sight.has(partner)) {
                 // The partner has a row of its own, which counts as unseen.
-            } else if let Some(record) = record.as_mut().filter(|record| !record.is_hollow) {
+            } else if let Some(record) = record.as_mut().filter(|record| !record.is_metadata_only) {
                 record.resent.push(position);
                 if matches!(record.change, Change::Truncate { size: 0 }) && record.seen.is_none() {
                     record.seen =
@@ -480,9 +481,9 @@ impl<'a, 'b> Records<'a, 'b> {
                 // The copies of a resent operation have bytes of their own, so another may still have them.
                 copy = copy.with(partner);
                 self.rows += self.look_for_losses(&mut copy)? / PIECES_PER_ROW;
-                if let Some(hollow) = record.take() {
-                    copy.resent.extend(hollow.positions());
-                    copy.partners.extend(hollow.partners);
+                if let Some(metadata_only) = record.take() {
+                    copy.resent.extend(metadata_only.positions());
+                    copy.partners.extend(metadata_only.partners);
                 }
                 record = Some(copy);
             }
@@ -525,13 +526,13 @@ impl<'a, 'b> Records<'a, 'b> {
         let record = row.and_then(|((key, position), (_, value))| Record::decode(key, position, value));
         let put = record.filter(|record| matches!(record.change, Change::Put { .. }));
         // A summary remembers what a look at many pieces has found.
-        let is_hollow = |put: &Record| {
+        let is_metadata_only = |put: &Record| {
             let mut blocks = put.change.pieces().iter().filter_map(Piece::block);
             put.in_parts
                 || put.parts.is_some()
                 || blocks.any(|block| Absent::declared(self.sight.lost).has_some_of(block))
         };
-        Ok(put.filter(|put| self.sight.lost.is_empty() || !is_hollow(put)))
+        Ok(put.filter(|put| self.sight.lost.is_empty() || !is_metadata_only(put)))
     }
 
     /// The next operation that counts.

@@ -23,7 +23,7 @@ use crate::folders::Folders;
 use crate::history::Reader;
 use crate::late::{Finder, Incoming, Kept};
 use crate::recent::{Recent, Touches};
-use crate::reclaim::{Census, Inquiry, Pruned};
+use crate::reclaim::{Inquiry, Pruned, UsageMap};
 use crate::record::{self, Arrival, Sight};
 use crate::summaries::Summaries;
 use crate::table::{DiskTable, Frontier, MemoryTable, Rows, Table};
@@ -47,7 +47,7 @@ pub struct Replica {
     covered: RwLock<Weak<Cut>>,
     /// Held while entries are applied.
     applying: Mutex<Voids>,
-    census: Mutex<Option<Census>>,
+    usage_map: Mutex<Option<UsageMap>>,
     dir: Option<PathBuf>,
     pruned: Pruned,
     /// By what a survey may be pruning. It rises only while no entries are being applied.
@@ -102,7 +102,7 @@ impl Replica {
             frontier: RwLock::new(frontier),
             covered: RwLock::default(),
             applying: Mutex::default(),
-            census: Mutex::default(),
+            usage_map: Mutex::default(),
             dir: None,
             vacancies: Vacancies::default(),
             folders: Folders::default(),
@@ -358,7 +358,7 @@ impl Replica {
         listed: &BTreeSet<Region>,
         prunes: bool,
     ) -> Result<Option<(Survey, bool)>> {
-        let mut census = self.census.lock();
+        let mut usage_map = self.usage_map.lock();
         let view = &horizon.clone().into();
         let is_behind = !self.covers(view);
         self.pruned.check_revived(Sight { view, lost })?;
@@ -386,9 +386,9 @@ impl Replica {
             dir,
             tuning,
         };
-        let census = &mut *census;
+        let usage_map = &mut *usage_map;
         let mut answer = || {
-            let (mut survey, had_dead) = inquiry.answer(census, &self.pruned)?;
+            let (mut survey, had_dead) = inquiry.answer(usage_map, &self.pruned)?;
             if let Some(retained) = shown {
                 Inquiry { retained, frontier: inquiry.frontier.clone(), lacked: &Arc::default(), ..inquiry }
                     .list_again(&mut survey)?;

@@ -54,8 +54,8 @@ pub struct Tuning {
     pub file_bytes: u64,
     /// Blocks that one survey may list.
     pub listed_blocks: usize,
-    /// What each of a census's two sets of lists keeps in memory.
-    pub census_bytes: usize,
+    /// What each of a usage map's two sets of lists keeps in memory.
+    pub usage_map_bytes: usize,
     /// So many dead records are not worth a pass while others keep coming.
     pub dead_records: usize,
 }
@@ -100,7 +100,7 @@ impl Default for Tuning {
             checkpoint_every: Duration::from_secs(10),
             file_bytes: 64 << 20,
             listed_blocks: 2 << 20,
-            census_bytes: 2 << 20,
+            usage_map_bytes: 2 << 20,
             dead_records: 64 << 10,
         }
     }

@@ -1,4 +1,4 @@
-//! A rename whose freight is declared lost is undone, unless its old path was taken into use again before that.
+//! A rename whose moved data is declared lost is undone, unless its old path was taken into use again before that.
 
 use plait_model::{Change, OrderKey, Time};
 
@@ -6,7 +6,7 @@ use crate::record::Record;
 
 /// What has followed at a path, on the way down its records.
 #[derive(Default)]
-pub struct Sequel {
+pub struct LaterChange {
     /// The lowest write by path that counts.
     pub write: Option<OrderKey>,
     /// A rename has taken something, so such a write may have been pruned.
@@ -18,10 +18,10 @@ fn may_begin_or_continue(record: &Record) -> bool {
     use Change::*;
     matches!(record.change, Append { .. } | WriteAt { .. } | Truncate { .. } | Rewrite | EnsureDir { .. })
         && record.to_file.is_none()
-        && !record.is_hollow
+        && !record.is_metadata_only
 }
 
-impl Sequel {
+impl LaterChange {
     /// Takes a record that is neither masked nor undone.
     pub fn pass(&mut self, record: &Record) {
         if let Change::MovedAway(moved) = &record.change {
@@ -31,7 +31,7 @@ impl Sequel {
         }
     }
 
-    /// Whether the next rename is undone, if its freight is declared lost at that time.
+    /// Whether the next rename is undone, if its moved data is declared lost at that time.
     pub fn lets_undo(&self, declared: Time) -> bool {
         !self.has_left_again && self.write.is_none_or(|write| write.time > declared)
     }

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use plait_model::byte_mask::ByteMask;
 use plait_model::cut::keep_highest;
 use plait_model::incarnation::{are_aliases, around};
 use plait_model::lost::Group;
 use plait_model::ranges::LaneRanges;
 use plait_model::retained::Kept;
-use plait_model::stencil::Stencil;
 use plait_model::{Block, Change, Cut, Kind, LaneId, Offset, OrderKey, Position, Ranges, Retained, Time};
 use rustc_hash::FxHashMap;
 
@@ -25,7 +25,7 @@ use crate::key;
 use crate::late::{self, Rename};
 use crate::record::{self, Record, Sight};
 use crate::table::Table;
-use crate::undoing::Sequel;
+use crate::undoing::LaterChange;
 use crate::voided;
 
 const MOST_PUT_OFF: usize = 16;
@@ -52,8 +52,8 @@ struct Descent {
     is_cleared: bool,
     /// Likewise the bytes in which patches stand for a block.
     patched: BTreeMap<(OrderKey, Block), Ranges>,
-    sequel: Sequel,
-    /// What renames take that may yet be undone, because the site lacks some of their freight.
+    later_change: LaterChange,
+    /// What renames take that may yet be undone, because the site lacks some of their moved data.
     leaving: Mask,
     /// The parts that it lacks. Only the new path keeps those named, or no delete there could end the lack.
     lacked: LaneRanges,
@@ -93,18 +93,18 @@ impl Descent {
         let applies = Some(*key) > self.base && (is_rename || !self.mask.hides(*key));
         let mut decides = 0..0;
         // A declaration that is still to come is later than all that the floor has.
-        let is_hollow = record.is_hollow
-            && (!is_rename || self.sequel.lets_undo(record.freight_lost.unwrap_or(Time::MAX)));
+        let is_metadata_only = record.is_metadata_only
+            && (!is_rename || self.later_change.lets_undo(record.moved_data_lost.unwrap_or(Time::MAX)));
         // It may leave, and what it covers stay.
         let may_leave = !is_rename && self.leaving.hides(*key) && Some(*key) > self.leaving.through;
-        let counts = applies && !is_hollow && !may_leave;
+        let counts = applies && !is_metadata_only && !may_leave;
         if counts {
-            self.sequel.pass(record);
+            self.later_change.pass(record);
         }
         match change {
-            Change::MovedAway(moved) if applies && is_hollow && record.freight_lost.is_none() => {
+            Change::MovedAway(moved) if applies && is_metadata_only && record.moved_data_lost.is_none() => {
                 self.leaving.add(*key, moved);
-                self.lacked.extend(record.freight_lacked.iter());
+                self.lacked.extend(record.moved_data_lacked.iter());
             }
             _ if !counts => {}
             Change::MovedAway(moved) => {
@@ -113,8 +113,8 @@ impl Descent {
             }
             Change::WriteAt { offset, .. } => {
                 let written = *offset..offset.saturating_add(record.size());
-                match record.to_file.zip(record.stencil.as_ref()) {
-                    Some((born, stencil)) => self.patch(born, written, stencil),
+                match record.to_file.zip(record.byte_mask.as_ref()) {
+                    Some((born, byte_mask)) => self.patch(born, written, byte_mask),
                     None => decides = written,
                 }
             }
@@ -141,8 +141,8 @@ impl Descent {
         }
     }
 
-    fn patch(&mut self, born: OrderKey, written: Range<u64>, stencil: &Stencil) {
-        for (lay, under) in stencil.under(written.start) {
+    fn patch(&mut self, born: OrderKey, written: Range<u64>, byte_mask: &ByteMask) {
+        for (lay, under) in byte_mask.under(written.start) {
             if let Some(block) = under.block() {
                 self.patched.entry((born, block)).or_default().insert(lay.start..lay.end.min(written.end));
             }

@@ -86,7 +86,7 @@ pub struct Version {
     /// No record below this key matters: it is a put or a delete, or a rename took everything up to it.
     pub floor: Option<OrderKey>,
     /// The last put above that whose bytes are lost. A rename takes it along, whether or not it applies.
-    pub hollow_put: Option<OrderKey>,
+    pub metadata_only_put: Option<OrderKey>,
     /// The last of those whose loss is [undated](crate::compat::repairs). Even void records above it decide whether it applies.
     pub undated_put: Option<OrderKey>,
     /// The last rename above that which is [undone](crate::undoing), and the time of the declaration that undid it.
@@ -114,9 +114,9 @@ impl Version {
     /// Applies a record that is above all applied so far and is neither masked nor a rename.
     pub fn push(&mut self, mut record: Record, tuning: &Tuning) {
         debug_assert!(!matches!(record.change, Change::MovedAway(_)));
-        if record.is_hollow && matches!(record.change, Change::Put { .. }) {
-            self.hollow_put = Some(record.key);
-            self.undated_put = record.undated_loss.and(self.hollow_put).or(self.undated_put);
+        if record.is_metadata_only && matches!(record.change, Change::Put { .. }) {
+            self.metadata_only_put = Some(record.key);
+            self.undated_put = record.undated_loss.and(self.metadata_only_put).or(self.undated_put);
         }
         if self.is_void(&record, &self.state.shape) {
             let takes_bytes = record.seen.is_some();
@@ -172,7 +172,7 @@ impl Version {
         let is_astray = |born| record.is_orphan && shape.file.began != Some(born);
         record.to_file.is_some_and(|born| !shape.admits(born, &record.change, &self.mask) || is_astray(born))
             || is_overtaken(record, shape)
-            || (record.is_hollow && shape.is_replaced_by(&record.change) && !may_bare_a_hole())
+            || (record.is_metadata_only && shape.is_replaced_by(&record.change) && !may_bare_a_hole())
     }
 
     fn close_segment(&mut self) {
@@ -235,7 +235,7 @@ impl Version {
             size_of::<Record>()
                 + size_of_val(record.change.pieces())
                 + record.seen.as_ref().map_or(0, |it| size_of_val(&it[..]))
-                + record.stencil.as_ref().map_or(0, |it| it.weight())
+                + record.byte_mask.as_ref().map_or(0, |it| it.weight())
         };
         let own = size_of::<Self>()
             + size_of_val(&self.positions[..])

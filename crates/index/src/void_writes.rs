@@ -63,7 +63,7 @@ pub fn sound_ends(
         {
             let mut record = (!lost.is_empty()).then(|| Record::decode(key, position, value)).flatten();
             record.as_mut().map(|it| it.look_for(table, name, Absent::declared(lost))).transpose()?;
-            if record.is_none_or(|it| !it.is_hollow) {
+            if record.is_none_or(|it| !it.is_metadata_only) {
                 ends.push_older(key, position, value);
                 resets.extend(matches!(record::verb(value), Some(Verb::Put | Verb::Delete)).then_some(key));
             }

@@ -83,7 +83,7 @@ pub fn final_ends(table: &dyn Table, name: &[u8], absent: Absent) -> Result<Vec<
             && let Some(mut record) = Record::decode(key, position, value)
         {
             record.look_for(table, name, absent)?;
-            ends.extend((!record.is_hollow).then_some((end, position)));
+            ends.extend((!record.is_metadata_only).then_some((end, position)));
         }
         Ok(())
     })?;

@@ -1,6 +1,6 @@
 //! Which shards have news below a folder, so that its watchers need not ask the others.
 //!
-//! With each feed, a keeper tells a shard where the lane's writes below that shard's folders went. The word may
+//! With each feed, a primary tells a shard where the lane's writes below that shard's folders went. The word may
 //! name too many shards, and never too few. Where there is none, all are asked.
 
 use std::collections::BTreeMap;

@@ -83,7 +83,7 @@ impl Header {
 #[derive(Clone, Debug)]
 pub struct Batch {
     pub header: Header,
-    /// Header, data and index, or the shorter form of [`crate::thinned`].
+    /// Header, data and index, or the shorter form of [`crate::compacted`].
     pub bytes: Bytes,
 }
 
@@ -202,7 +202,7 @@ pub struct BatchIndex<'a> {
     /// How far the lane was sealed when the batch was made. This follows those, and batches from before 0.5.0 lack it.
     #[serde(skip)]
     pub sealed: Option<Offset>,
-    /// Logs, and the ends of earlier chunks that borrow and that the bar still allowed when they were sealed. No such
+    /// Logs, and the ends of earlier chunks that borrow and that the prepared floor still allowed when they were sealed. No such
     /// chunk is acknowledged before a sealed batch clears it. This follows that, unless it is empty and last.
     #[serde(skip)]
     pub cleared: Vec<(LogId, Offset)>,

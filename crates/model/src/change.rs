@@ -6,12 +6,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::byte_mask::ByteMask;
 use crate::codec::checksum;
 use crate::compression::{self, Codec};
 use crate::late::Departure;
 use crate::lost::{Dismissal, Unsaved};
 use crate::ranges::LaneRanges;
-use crate::stencil::Stencil;
 pub use crate::verb::{Amends, Verb};
 use crate::{LaneId, Offset, OrderKey, Position, limits};
 
@@ -124,13 +124,13 @@ pub struct Moved {
 
 /// The stored bytes that a rename names at the new path.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Freight {
+pub struct MovedData {
     pub ranges: Vec<(LaneId, Range<Offset>)>,
     /// How many ranges had been declared lost before the rename. It moves a file that has lost those like any other.
     pub losses: u32,
 }
 
-impl Freight {
+impl MovedData {
     /// Beyond this many ranges in a lane, one stands for them all.
     const EXACT: usize = 16 << 10;
 
@@ -187,10 +187,10 @@ pub enum Change {
     EnsureDir {
         mtime: Option<i64>,
     },
-    /// A [`Self::Departed`] that takes nothing if some of the freight is declared lost.
+    /// A [`Self::Departed`] that takes nothing if some of the moved data is declared lost.
     DepartedWith {
         departure: Box<Departure>,
-        freight: Box<Freight>,
+        moved_data: Box<MovedData>,
     },
     /// This and the next change no file, and the index stores them apart from their path's records.
     Unsaved(Box<Unsaved>),
@@ -205,7 +205,7 @@ pub enum Change {
     /// Likewise a [`Self::DepartedWith`] in one of those parts, which then takes nothing.
     DepartedInParts {
         departure: Box<Departure>,
-        freight: Box<Freight>,
+        moved_data: Box<MovedData>,
         part: u8,
         last: u8,
     },
@@ -232,7 +232,7 @@ pub enum Amendment {
     Patch {
         offset: u64,
         pieces: Vec<Piece>,
-        stencil: Box<Stencil>,
+        byte_mask: Box<ByteMask>,
     },
     /// This and the next two are truncations to nothing that only earlier releases stored. The index's `compat` module
     /// says what each means.
@@ -277,9 +277,9 @@ impl From<Amendment> for Change {
 }
 
 impl Change {
-    pub fn stencil(&self) -> Option<&Stencil> {
-        if let Change::ToFile { amendment: Amendment::Patch { stencil, .. }, .. } = self {
-            Some(stencil)
+    pub fn byte_mask(&self) -> Option<&ByteMask> {
+        if let Change::ToFile { amendment: Amendment::Patch { byte_mask, .. }, .. } = self {
+            Some(byte_mask)
         } else {
             None
         }
@@ -308,10 +308,10 @@ impl Change {
         match self {
             Change::Put { attrs, pieces } => Change::PutInParts { attrs, pieces, last },
             Change::Departed(departure) => {
-                Change::DepartedInParts { departure, freight: Box::default(), part, last }
+                Change::DepartedInParts { departure, moved_data: Box::default(), part, last }
             }
-            Change::DepartedWith { departure, freight } => {
-                Change::DepartedInParts { departure, freight, part, last }
+            Change::DepartedWith { departure, moved_data } => {
+                Change::DepartedInParts { departure, moved_data, part, last }
             }
             change => change,
         }
@@ -326,9 +326,11 @@ impl Change {
         }
     }
 
-    pub fn freight(&self) -> Option<&Freight> {
+    pub fn moved_data(&self) -> Option<&MovedData> {
         match self {
-            Change::DepartedWith { freight, .. } | Change::DepartedInParts { freight, .. } => Some(freight),
+            Change::DepartedWith { moved_data, .. } | Change::DepartedInParts { moved_data, .. } => {
+                Some(moved_data)
+            }
             _ => None,
         }
     }
@@ -371,7 +373,7 @@ impl Change {
     }
 
     /// The reverse of [`Self::to_file`]. Each change comes out in its plain form: a patch as a write without its
-    /// [`Self::stencil`], a departure as moved away, and a rewrite without its mode.
+    /// [`Self::byte_mask`], a departure as moved away, and a rewrite without its mode.
     pub fn split_file(self) -> (Self, Option<OrderKey>) {
         match self {
             Change::ToFile { born, amendment } => (amendment.into(), Some(born)),
@@ -447,7 +449,7 @@ impl Change {
                 return Err("only earlier releases store that kind of truncation".into());
             }
             Change::Unsaved(file) => file.check().map(|()| (0, &file.pieces[..], 0))?,
-            _ if self.stencil().is_some_and(|stencil| !stencil.is_within_limits()) => {
+            _ if self.byte_mask().is_some_and(|byte_mask| !byte_mask.is_within_limits()) => {
                 return Err("a patch may cover one block".into());
             }
             _ if self.seen().is_some_and(|seen| seen.len() > limits::PIECES) => {

@@ -25,7 +25,7 @@ pub struct Recovered {
     /// Runs of whole batches.
     pub held: BTreeMap<LaneId, Ranges>,
     /// Those of them from which data may have been freed.
-    pub thinned: LaneRanges,
+    pub compacted: LaneRanges,
     /// `None` on a disk that has never stored a cut.
     pub cut: Option<Cut>,
     pub topology: Option<Topology>,
@@ -52,7 +52,7 @@ pub struct Unnamed {
     pub patience: Duration,
     /// The disk should have all data here that is not unnamed.
     pub checked: Ranges,
-    /// Thinned batches with bytes that it lacked, to store first.
+    /// Compacted batches with bytes that it lacked, to store first.
     pub refills: Vec<Batch>,
 }
 
@@ -90,7 +90,7 @@ impl Lack {
 #[derive(Debug)]
 pub enum Job {
     /// Stores and syncs consecutive batches of one lane. They may overlap what the disk holds, or leave
-    /// a gap, and they replace damaged bytes. A thinned one adds to the data that the disk has of it.
+    /// a gap, and they replace damaged bytes. A compacted one adds to the data that the disk has of it.
     Write {
         batches: Vec<Batch>,
     },
@@ -120,7 +120,7 @@ pub enum Job {
         offset: Offset,
     },
     /// Finds what the disk lacks and, if `permitted`, frees as much unnamed data as is worth the work. Its
-    /// batches are still held, thinned.
+    /// batches are still held, compacted.
     Free {
         id: JobId,
         lanes: Vec<Unnamed>,
@@ -131,7 +131,7 @@ pub enum Job {
         lane: LaneId,
         range: Range<Offset>,
     },
-    /// Discards the lane's batches from the boundary `from` on, but for thinned ones.
+    /// Discards the lane's batches from the boundary `from` on, but for compacted ones.
     Truncate {
         lane: LaneId,
         from: Offset,
@@ -222,7 +222,7 @@ pub enum Outcome {
         lane: LaneId,
         ranges: Ranges,
     },
-    /// One of several thinned copies of these batches was damaged. The others may lack some of its data.
+    /// One of several compacted copies of these batches was damaged. The others may lack some of its data.
     Thinner {
         lane: LaneId,
         range: Range<Offset>,

@@ -119,7 +119,7 @@ impl HasCuts for Retained {
 
 impl HasCuts for Pledge {
     fn each_cut(&mut self, visit: &mut Visit<'_>) {
-        self.bar.each_cut(visit);
+        self.prepared_floor.each_cut(visit);
         self.retained.each_cut(visit)
     }
 }

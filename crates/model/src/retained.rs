@@ -122,7 +122,7 @@ impl Retained {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pledge {
     /// The floor to come. The node takes no record that names stored data unless its claim allows this.
-    pub bar: Arc<Cut>,
+    pub prepared_floor: Arc<Cut>,
     pub retained: Arc<Retained>,
     pub history: Arc<History>,
 }
@@ -135,10 +135,10 @@ impl Pledge {
 
     /// `cut` without the lanes that it takes no further than the floor does.
     ///
-    /// Every node's bar covers every floor. So for as long as the cut covers a node's bar, those lanes are
+    /// Every node's prepared floor covers every floor. So for as long as the cut covers a node's prepared floor, those lanes are
     /// the same there, and that node can restore them.
     pub fn abridge(&self, cut: &Cut) -> Cut {
-        if !cut.covers(&self.bar) {
+        if !cut.covers(&self.prepared_floor) {
             return Cut { retired: 0, ..cut.clone() };
         }
         let moved = cut.lanes.differing(&self.retained.floor.lanes);
@@ -148,9 +148,9 @@ impl Pledge {
         Cut { lanes, terms: cut.terms.clone(), time: cut.time, retired: hash(&retired) }
     }
 
-    /// The inverse of [`Self::abridge`]; `None` if the bar has passed the cut.
+    /// The inverse of [`Self::abridge`]; `None` if the prepared floor has passed the cut.
     pub fn restore(&self, cut: &Cut) -> Option<Cut> {
-        let mut lanes = self.bar.lanes.clone();
+        let mut lanes = self.prepared_floor.lanes.clone();
         cut.lanes.keys().for_each(|lane| lanes.remove(lane));
         (hash(&lanes) == cut.retired).then(|| {
             cut.lanes.iter().for_each(|(&lane, reach)| lanes.insert(lane, reach.clone()));
@@ -159,7 +159,7 @@ impl Pledge {
     }
 }
 
-/// What a disk says of its own thinned copies. It rolls back with them, and so stays true.
+/// What a disk says of its own compacted copies. It rolls back with them, and so stays true.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intact {
     /// In the `checked` ranges it has every block that the live records up to here name, apart from those `gone`.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::inventory::{Holdings, Inventory};
 pub use self::placed::Placed;
-pub use self::witness::Testimony;
+pub use self::witness::WitnessState;
 use crate::query::Voided;
 use crate::topology::MemberState;
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use plait_client::{Attrs, Kind, Path};
-use plait_model::stencil::Stencil;
+use plait_model::byte_mask::ByteMask;
 use plait_model::{Change, OrderKey, limits};
 use tokio::sync::oneshot;
 
@@ -30,7 +30,7 @@ pub enum Edit {
     Append(Vec<u8>),
     WriteAt(u64, Vec<u8>),
     /// A write at an offset, of which only some bytes count.
-    Patch(u64, Vec<u8>, Box<Stencil>),
+    Patch(u64, Vec<u8>, Box<ByteMask>),
     Truncate(u64),
     /// Opening with `O_TRUNC`.
     Rewrite,
@@ -115,16 +115,18 @@ impl Witness {
 pub struct Target {
     pub path: Path,
     pub born: Option<OrderKey>,
-    pub twins: Vec<(Path, OrderKey)>,
+    pub linked_names: Vec<(Path, OrderKey)>,
 }
 
 impl Target {
     pub fn only(path: &Path, born: Option<OrderKey>) -> Self {
-        Self { path: path.clone(), born, twins: Vec::new() }
+        Self { path: path.clone(), born, linked_names: Vec::new() }
     }
 
     pub fn names(&self) -> impl Iterator<Item = (&Path, Option<OrderKey>)> {
-        [(&self.path, self.born)].into_iter().chain(self.twins.iter().map(|(path, born)| (path, Some(*born))))
+        [(&self.path, self.born)]
+            .into_iter()
+            .chain(self.linked_names.iter().map(|(path, born)| (path, Some(*born))))
     }
 }
 
@@ -136,7 +138,7 @@ pub struct Op {
     /// Where the only file that it may change began. Without that, it goes to whatever has the path.
     pub born: Option<OrderKey>,
     /// The other names of a hard link, each with its `born`.
-    pub twins: Vec<(Path, OrderKey)>,
+    pub linked_names: Vec<(Path, OrderKey)>,
     queued: Instant,
 }
 
@@ -175,12 +177,12 @@ impl Backlog {
         self.bytes < ROOM
     }
 
-    pub fn push(&mut self, Target { path, born, twins }: Target, witness: Witness, edit: Edit) -> Seq {
+    pub fn push(&mut self, Target { path, born, linked_names }: Target, witness: Witness, edit: Edit) -> Seq {
         self.bytes += edit.len();
         let apart = match self.ops.back_mut() {
             Some(tail)
                 if tail.path == path
-                    && tail.twins == twins
+                    && tail.linked_names == linked_names
                     && witness.ino().is_some_and(|ino| tail.witness.ino() == Some(ino)) =>
             {
                 tail.edit.absorb(edit)
@@ -195,7 +197,7 @@ impl Backlog {
                 witness,
                 edit,
                 born,
-                twins,
+                linked_names,
                 queued: Instant::now(),
             });
         }

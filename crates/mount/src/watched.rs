@@ -17,7 +17,7 @@ const UNUSED: Duration = Duration::from_secs(60);
 const DISTURBED: Duration = Duration::from_secs(2);
 /// A directory in which others change more between two sweeps is not watched for a while.
 const BUSY: u32 = 1000;
-const SHUNNED: Duration = Duration::from_secs(20);
+const AVOIDED: Duration = Duration::from_secs(20);
 /// It is watched for this much longer, since the kernel may still have names from it.
 const LINGER: Duration = Duration::from_secs(2);
 
@@ -28,12 +28,12 @@ struct Interest {
     changed: Instant,
     disturbed: Option<Instant>,
     disturbances: u32,
-    shunned: Option<Instant>,
+    avoided: Option<Instant>,
 }
 
 impl Interest {
     fn is_reported(&self) -> bool {
-        self.shunned.is_none_or(|since| since.elapsed() < LINGER)
+        self.avoided.is_none_or(|since| since.elapsed() < LINGER)
     }
 }
 
@@ -94,7 +94,7 @@ impl Watched {
 
     /// What has watched the entries of `dir`, or the directory `place` among them, since before `asked`.
     fn since(&self, dir: &[u8], place: Option<&[u8]>, asked: Instant) -> Option<&Interest> {
-        let suits = |it: &&Interest| it.since < asked && it.shunned.is_none();
+        let suits = |it: &&Interest| it.since < asked && it.avoided.is_none();
         let place = place.and_then(|place| self.places.get(place)).filter(suits);
         place
             .or_else(|| self.entries.get(dir).filter(suits))
@@ -178,9 +178,9 @@ impl Watched {
         for all in [&mut self.entries, &mut self.places] {
             all.retain(|_, it| {
                 if std::mem::take(&mut it.disturbances) > BUSY {
-                    it.shunned.get_or_insert(now);
+                    it.avoided.get_or_insert(now);
                 }
-                now < it.shunned.map_or(it.used.get() + UNUSED, |since| since + SHUNNED)
+                now < it.avoided.map_or(it.used.get() + UNUSED, |since| since + AVOIDED)
             });
         }
     }
@@ -191,10 +191,10 @@ fn add(all: &mut FxHashMap<Box<[u8]>, Interest>, dir: &[u8], most: usize) -> boo
     let now = Instant::now();
     let is_new = all.get(dir).inspect(|it| it.used.set(now)).is_none() && all.len() < most;
     if is_new {
-        let (used, disturbed, shunned) = (now.into(), None, None);
+        let (used, disturbed, avoided) = (now.into(), None, None);
         all.insert(
             dir.into(),
-            Interest { since: now, used, changed: now, disturbed, disturbances: 0, shunned },
+            Interest { since: now, used, changed: now, disturbed, disturbances: 0, avoided },
         );
     }
     is_new

@@ -45,8 +45,8 @@ impl AuditLog {
         let [sessions, admin] =
             ["sessions.log", "admin.log"].map(|name| Rotating { path: folder.join(name), size });
         let ((entries, queue), lost) = (mpsc::sync_channel(QUEUE), Arc::<AtomicU64>::default());
-        let mut scribe = Scribe { node, sessions, admin, lost: lost.clone(), is_failing: false };
-        let write = move || queue.iter().for_each(|(time, entry)| scribe.write(time, entry));
+        let mut log_writer = LogWriter { node, sessions, admin, lost: lost.clone(), is_failing: false };
+        let write = move || queue.iter().for_each(|(time, entry)| log_writer.write(time, entry));
         std::thread::Builder::new().name("audit".into()).spawn(write)?;
         Ok(Self { entries, lost })
     }
@@ -79,7 +79,7 @@ impl AuditLog {
     }
 }
 
-struct Scribe {
+struct LogWriter {
     node: String,
     sessions: Rotating,
     admin: Rotating,
@@ -88,7 +88,7 @@ struct Scribe {
     is_failing: bool,
 }
 
-impl Scribe {
+impl LogWriter {
     fn write(&mut self, time: SystemTime, entry: Entry) {
         let (admin, mut line) = match entry {
             Entry::Drain(done) => return done.send(()).unwrap_or_default(),

@@ -1,4 +1,4 @@
-//! A client's connection: its requests go to the node or take the shortcut, and the replies come back.
+//! A client's connection: its requests go to the node or take the fast path, and the replies come back.
 
 use std::io;
 use std::sync::Arc;
@@ -122,7 +122,7 @@ async fn converse(
                     }
                     calls = 0;
                 } else if matches!(first, Request::Call { .. }) {
-                    shared.threads.vigil.note_read();
+                    shared.threads.busy_poll.note_read();
                     calls += 1;
                     seat.take_if(|_| calls > ONLY_READS);
                 }
@@ -133,9 +133,9 @@ async fn converse(
                     source.request(now, &request);
                     let may_cut = output.has_room() && matches!(request, Request::Call { .. });
                     match container.as_ref().filter(|_| may_cut).and_then(|it| Some((it, shared.at_hand()?))) {
-                        Some((container, local)) => match local.shortcut().take(&local, now - shared.epoch, conn, container, request) {
+                        Some((container, local)) => match local.fast_path().take(&local, now - shared.epoch, conn, container, request) {
                             Taken::Answered(reply) => push(&mut output, &mut meter, reply)?,
-                            Taken::Passed(it) => inputs.extend(sides::offer(shared, local.shortcut(), it.into(), &replier)),
+                            Taken::Passed(it) => inputs.extend(sides::offer(shared, local.fast_path(), it.into(), &replier)),
                         },
                         None => inputs.push(Input::Request(conn, request)),
                     }

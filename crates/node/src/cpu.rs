@@ -44,7 +44,7 @@ pub async fn meter(shared: Arc<Shared>, cores: usize) {
             let (busy, idle) = (had_ticks.0.saturating_sub(was_busy), had_ticks.1.saturating_sub(was_idle));
             let machine = busy as f64 / (busy + idle).max(1) as f64;
             if shared.threads.has_spare() {
-                shared.threads.vigil.note_machine(machine);
+                shared.threads.busy_poll.note_machine(machine);
             }
             cpu.machine = Some(cpu.machine.map_or(machine, |old| 0.85 * old + 0.15 * machine));
         }

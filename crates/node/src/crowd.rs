@@ -59,7 +59,7 @@ fn path_of(request: &Request) -> Option<&Path> {
             | Read::Fate { path, .. }
             | Read::AnyVoid { path, .. }
             | Read::SizeAfter { path, .. }
-            | Read::Tenure { path, .. }
+            | Read::Lifespan { path, .. }
             | Read::Growth { path, .. } => Some(path),
             Read::List { dir, .. } | Read::Changes { dir, .. } => Some(dir),
             Read::View

@@ -53,7 +53,7 @@ impl Gathering {
 }
 
 /// What a connection has been sending.
-struct Habit {
+struct TrafficPattern {
     /// Each write moves this on by two gaps, so it runs ahead of the clock while they come faster.
     booked: Instant,
     unacknowledged: Option<Seq>,
@@ -63,7 +63,7 @@ struct Habit {
     bytes: usize,
 }
 
-impl Habit {
+impl TrafficPattern {
     fn new(now: Instant) -> Self {
         Self { booked: now, unacknowledged: None, overlaps_until: now, prompt_until: now, bytes: 0 }
     }
@@ -97,13 +97,13 @@ impl Habit {
 pub struct Source<'a> {
     gathering: &'a Gathering,
     stream: Duplex,
-    habit: Habit,
+    traffic_pattern: TrafficPattern,
     looks: Option<watch::Receiver<()>>,
 }
 
 impl<'a> Source<'a> {
     pub fn new(gathering: &'a Gathering, stream: Duplex) -> Self {
-        Self { gathering, stream, habit: Habit::new(Instant::now()), looks: None }
+        Self { gathering, stream, traffic_pattern: TrafficPattern::new(Instant::now()), looks: None }
     }
 
     pub fn is_gathered(&self) -> bool {
@@ -112,22 +112,23 @@ impl<'a> Source<'a> {
 
     pub fn request(&mut self, now: Instant, request: &Request) {
         match (request, self.gathering.gap()) {
-            (Request::Write(op), _) if op.is_awaited => self.habit.hurry(now),
-            (Request::Write(op), Some(gap)) => self.habit.wrote(now, gap, op.seq, op.stored_len()),
-            (Request::Call { .. }, _) => self.habit.hurry(now),
+            (Request::Write(op), _) if op.is_awaited => self.traffic_pattern.hurry(now),
+            (Request::Write(op), Some(gap)) => self.traffic_pattern.wrote(now, gap, op.seq, op.stored_len()),
+            (Request::Call { .. }, _) => self.traffic_pattern.hurry(now),
             _ => {}
         }
     }
 
     pub fn reply(&mut self, reply: &Reply) {
         if let Reply::Acked { seq, .. } | Reply::Refused { seq, .. } = reply {
-            self.habit.acknowledged(*seq);
+            self.traffic_pattern.acknowledged(*seq);
         }
     }
 
     /// A batch waits only for tasks on the thread that closes it, so others are not gathered from.
     pub fn review(&mut self, now: Instant, is_on_main: bool) {
-        let gathers = is_on_main && self.gathering.gap().is_some_and(|gap| self.habit.is_steady(now, gap));
+        let gathers =
+            is_on_main && self.gathering.gap().is_some_and(|gap| self.traffic_pattern.is_steady(now, gap));
         if gathers != self.is_gathered() {
             self.looks = gathers.then(|| self.gathering.looks.subscribe());
             self.stream.set_reading(if gathers { Reading::Once } else { Reading::OnArrival });
@@ -138,7 +139,7 @@ impl<'a> Source<'a> {
     pub async fn look(&mut self) {
         let Some(looks) = &mut self.looks else { return std::future::pending().await };
         looks.changed().await.expect("the node outlives its connections");
-        self.habit.bytes = 0;
+        self.traffic_pattern.bytes = 0;
         self.stream.set_reading(Reading::Once);
     }
 }
@@ -150,20 +151,20 @@ mod tests {
     const GAP: Duration = Duration::from_millis(8);
 
     /// Whether a connection is steady after `ms` milliseconds, in each of which `act` happens.
-    fn is_steady_after(ms: u64, act: impl Fn(&mut Habit, u64, Instant)) -> bool {
+    fn is_steady_after(ms: u64, act: impl Fn(&mut TrafficPattern, u64, Instant)) -> bool {
         let start = Instant::now();
-        let (mut habit, at) = (Habit::new(start), |ms| start + Duration::from_millis(ms));
-        (0..ms).for_each(|ms| act(&mut habit, ms, at(ms)));
-        habit.is_steady(at(ms), GAP)
+        let (mut traffic_pattern, at) = (TrafficPattern::new(start), |ms| start + Duration::from_millis(ms));
+        (0..ms).for_each(|ms| act(&mut traffic_pattern, ms, at(ms)));
+        traffic_pattern.is_steady(at(ms), GAP)
     }
 
-    fn write(every: u64, bytes: usize) -> impl Fn(&mut Habit, u64, Instant) {
-        move |habit, ms, now| {
+    fn write(every: u64, bytes: usize) -> impl Fn(&mut TrafficPattern, u64, Instant) {
+        move |traffic_pattern, ms, now| {
             if ms % every == 0 {
-                habit.wrote(now, GAP, ms, bytes);
+                traffic_pattern.wrote(now, GAP, ms, bytes);
             }
             if ms % 8 == 7 {
-                habit.acknowledged(ms);
+                traffic_pattern.acknowledged(ms);
             }
         }
     }
@@ -173,21 +174,25 @@ mod tests {
         assert!(is_steady_after(500, write(4, 4096)));
         assert!(!is_steady_after(500, write(40, 4096)));
         assert!(!is_steady_after(500, write(1, 64 << 10)));
-        assert!(!is_steady_after(500, |habit, ms, now| {
-            habit.wrote(now, GAP, ms, 4096);
-            habit.acknowledged(ms);
+        assert!(!is_steady_after(500, |traffic_pattern, ms, now| {
+            traffic_pattern.wrote(now, GAP, ms, 4096);
+            traffic_pattern.acknowledged(ms);
         }));
     }
 
     #[test]
     fn a_call_or_a_rest_ends_it() {
-        let with_call = |habit: &mut Habit, ms, now| match ms {
-            400 => habit.hurry(now),
-            _ => write(4, 4096)(habit, ms, now),
+        let with_call = |traffic_pattern: &mut TrafficPattern, ms, now| match ms {
+            400 => traffic_pattern.hurry(now),
+            _ => write(4, 4096)(traffic_pattern, ms, now),
         };
         assert!(!is_steady_after(1300, with_call) && is_steady_after(1500, with_call));
-        assert!(!is_steady_after(700, |habit, ms, now| (ms..400)
-            .take(1)
-            .for_each(|ms| write(4, 1)(habit, ms, now))));
+        assert!(!is_steady_after(700, |traffic_pattern, ms, now| (ms..400).take(1).for_each(|ms| write(
+            4, 1
+        )(
+            traffic_pattern,
+            ms,
+            now
+        ))));
     }
 }

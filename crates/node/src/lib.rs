@@ -1,10 +1,13 @@
 //! A Plait node: the state machine of `plait-core` with real sockets, disks and clocks.
 
 mod audit;
+mod busy_poll;
 mod clients;
 mod cpu;
 mod crowd;
 mod descriptors;
+mod disk_watchdog;
+mod fast_path;
 mod forwarder;
 mod gateway;
 mod gathering;
@@ -15,22 +18,19 @@ mod lookups;
 mod metrics;
 mod naps;
 mod outbound;
-mod outreach;
 mod process;
 mod replicas;
+mod reverse_dial;
 mod router;
 mod runs;
 mod shared;
-mod shortcut;
 mod sides;
 mod spares;
-mod standstill;
 mod systemd;
 mod threads;
 mod timer;
 pub mod upgrade;
 mod version;
-mod vigil;
 mod zones;
 
 use std::sync::Arc;
@@ -89,12 +89,12 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     let shared = process.start_main()?;
     zones::follow(process, shared.clone())?;
     keys::follow(config.key_file.clone(), config.identity.clone(), shared.clone())?;
-    standstill::watch(shared.clone())?;
+    disk_watchdog::watch(shared.clone())?;
     let listener = tls::listen(config.bind).with_context(|| format!("cannot listen on {}", config.bind))?;
     let (node, version) = (config.topology.node_name(config.id), env!("CARGO_PKG_VERSION"));
     tracing::info!(node, address = %config.bind, version, "serving");
     tokio::spawn(inbound::accept(shared.clone(), listener, config.identity.clone(), descriptors));
-    tokio::spawn(outreach::keep_spares_open(shared.clone()));
+    tokio::spawn(reverse_dial::keep_spares_open(shared.clone()));
     tokio::spawn(cpu::meter(shared.clone(), cores()));
     tokio::spawn(systemd::report(shared.clone()));
     let result = tokio::select! {

@@ -20,6 +20,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::audit::AuditLog;
+use crate::fast_path::{AtHand, FastPaths};
 use crate::gathering::Gathering;
 use crate::inbox::{self, Duty, Inbox, Item};
 use crate::lookups::Turns;
@@ -27,7 +28,6 @@ use crate::outbound::Peers;
 use crate::process::Process;
 use crate::replicas::{Lookup, Replicas, Slot, Submitted};
 use crate::router::Router;
-use crate::shortcut::{AtHand, Shortcuts};
 use crate::threads::Threads;
 use crate::zones::Zones;
 
@@ -53,7 +53,7 @@ struct Core {
 }
 
 /// Work that is done outside the lock, and may give an input at once.
-enum Errand {
+enum DeferredJob {
     Read(Job),
     Lookup(Lookup),
     /// The main node has a new topology or policy.
@@ -63,7 +63,7 @@ enum Errand {
 }
 
 /// What the timer task goes by, until it next advances the node.
-pub struct Outlook {
+pub struct TimerState {
     pub alarm: Now,
     pub hurried_until: Now,
     pub batch_gap: Duration,
@@ -82,7 +82,7 @@ pub struct Shared {
     pub store: Store,
     pub audit: AuditLog,
     identity: Identity,
-    shortcuts: Shortcuts,
+    fast_paths: FastPaths,
     pub threads: Arc<Threads>,
     /// Runs the index look-ups that are not quick. Its threads give way to all others, so they never take the lock.
     lookups: Handle,
@@ -132,7 +132,7 @@ impl Shared {
             store,
             audit: audit.clone(),
             identity: config.identity.clone(),
-            shortcuts: Shortcuts::default(),
+            fast_paths: FastPaths::default(),
             threads: threads.clone(),
             lookups: lookups.clone(),
             turns: Turns::new(*lookup_threads),
@@ -225,7 +225,7 @@ impl Shared {
     }
 
     pub fn at_hand(&self) -> Option<AtHand<'_>> {
-        self.shortcuts.at_hand(&self.store)
+        self.fast_paths.at_hand(&self.store)
     }
 
     pub fn connect(
@@ -259,12 +259,12 @@ impl Shared {
         });
     }
 
-    pub fn advance(self: &Arc<Self>) -> Outlook {
+    pub fn advance(self: &Arc<Self>) -> TimerState {
         self.step(|Core { node, alarm, .. }, clocks| {
             node.advance(clocks);
             *alarm = node.wake_at();
             let batch_gap = node.batch_gap();
-            Outlook { alarm: *alarm, hurried_until: node.hurried_until(), batch_gap }
+            TimerState { alarm: *alarm, hurried_until: node.hurried_until(), batch_gap }
         })
     }
 
@@ -305,30 +305,31 @@ impl Shared {
     }
 
     fn step<T>(self: &Arc<Self>, act: impl FnOnce(&mut Core, Clocks) -> T) -> T {
-        let (result, mut errands) = self.locked(act);
-        while !errands.is_empty() {
-            let inputs: Vec<_> = errands.into_iter().filter_map(|errand| self.run(errand)).collect();
+        let (result, mut deferred_jobs) = self.locked(act);
+        while !deferred_jobs.is_empty() {
+            let inputs: Vec<_> =
+                deferred_jobs.into_iter().filter_map(|deferred_job| self.run(deferred_job)).collect();
             if inputs.is_empty() {
                 break;
             }
-            (_, errands) = self
+            (_, deferred_jobs) = self
                 .locked(|core, clocks| inputs.into_iter().for_each(|input| core.node.handle(clocks, input)));
         }
         result
     }
 
-    fn run(self: &Arc<Self>, errand: Errand) -> Option<Input> {
-        match errand {
-            Errand::Read(job) => self.store.submit(job).map(Input::Disk),
-            Errand::Lookup(lookup) => lookup.run_promptly().or_else(|| {
+    fn run(self: &Arc<Self>, deferred_job: DeferredJob) -> Option<Input> {
+        match deferred_job {
+            DeferredJob::Read(job) => self.store.submit(job).map(Input::Disk),
+            DeferredJob::Lookup(lookup) => lookup.run_promptly().or_else(|| {
                 self.look_up(self.turns.add(lookup.container(), lookup));
                 None
             }),
-            Errand::InformZones => {
+            DeferredJob::InformZones => {
                 self.zones.inform(self);
                 None
             }
-            Errand::Reply(replies, reply) => {
+            DeferredJob::Reply(replies, reply) => {
                 drop(replies.send(reply));
                 None
             }
@@ -346,14 +347,14 @@ impl Shared {
     }
 
     /// Outputs are queued while the lock is held, which keeps them in order.
-    fn locked<T>(self: &Arc<Self>, act: impl FnOnce(&mut Core, Clocks) -> T) -> (T, Vec<Errand>) {
+    fn locked<T>(self: &Arc<Self>, act: impl FnOnce(&mut Core, Clocks) -> T) -> (T, Vec<DeferredJob>) {
         let mut guard = self.core();
         let core = &mut *guard;
         let began = clocks(self.epoch);
         self.inbox.take(&mut core.items);
         inbox::deliver(core.items.drain(..), &mut core.node, began);
-        let (result, mut errands) = (act(core, began), Vec::new());
-        while let done = self.route(core, &mut errands)
+        let (result, mut deferred_jobs) = (act(core, began), Vec::new());
+        while let done = self.route(core, &mut deferred_jobs)
             && !done.is_empty()
         {
             done.into_iter().for_each(|input| core.node.handle(clocks(self.epoch), input));
@@ -365,11 +366,11 @@ impl Shared {
         if early {
             self.due.notify_one();
         }
-        (result, errands)
+        (result, deferred_jobs)
     }
 
     /// Returns the outcomes of the jobs that were done on the spot.
-    fn route(self: &Arc<Self>, core: &mut Core, errands: &mut Vec<Errand>) -> Vec<Input> {
+    fn route(self: &Arc<Self>, core: &mut Core, deferred_jobs: &mut Vec<DeferredJob>) -> Vec<Input> {
         let (mut done, mut ends) = (Vec::new(), Vec::new());
         if let Some(greeting) = core.node.new_greeting() {
             core.peers.set_greeting(greeting);
@@ -384,23 +385,23 @@ impl Shared {
                         drop(client.replies.send((reply, 0)));
                     }
                 }
-                Output::Disk(job @ Job::ReadBlocks { .. }) => errands.push(Errand::Read(job)),
+                Output::Disk(job @ Job::ReadBlocks { .. }) => deferred_jobs.push(DeferredJob::Read(job)),
                 Output::Disk(job) => drop(self.store.submit(job)),
                 Output::Index(shard, job) => match core.replicas.submit(self, shard, job) {
                     Submitted::Queued => {}
                     Submitted::Done(input) => done.push(input),
-                    Submitted::Returned(lookup) => errands.push(Errand::Lookup(lookup)),
+                    Submitted::Returned(lookup) => deferred_jobs.push(DeferredJob::Lookup(lookup)),
                 },
                 Output::Topology(topology) if self.zone.is_placed() => core.peers.set_topology(topology),
                 Output::Policy(_) if self.zone.is_placed() => {}
                 Output::Topology(topology) => {
                     self.router.topology.send_replace(topology.clone());
                     core.peers.set_topology(topology);
-                    errands.push(Errand::InformZones);
+                    deferred_jobs.push(DeferredJob::InformZones);
                 }
                 Output::Policy(policy) => {
                     self.identity.enforce(policy);
-                    errands.push(Errand::InformZones);
+                    deferred_jobs.push(DeferredJob::InformZones);
                 }
                 Output::Audit(audit) => self.audit.record(audit),
                 Output::Halt(reason) => {
@@ -409,14 +410,14 @@ impl Shared {
                 }
             }
         }
-        for shortcut in core.node.new_shortcuts().filter(|_| !core.stopped) {
-            self.shortcuts.renew(shortcut, core.replicas.slots());
+        for fast_path in core.node.new_fast_paths().filter(|_| !core.stopped) {
+            self.fast_paths.renew(fast_path, core.replicas.slots());
         }
         for (conn, reply) in ends {
             if let Some(client) = core.clients.get_mut(&conn) {
                 let bytes = core.node.sending(conn, &reply);
                 client.unsent += bytes;
-                errands.push(Errand::Reply(client.replies.clone(), (reply, bytes)));
+                deferred_jobs.push(DeferredJob::Reply(client.replies.clone(), (reply, bytes)));
             }
         }
         done

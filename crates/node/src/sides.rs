@@ -9,12 +9,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use plait_core::{Input, Shortcut, Taken, Unfinished};
+use plait_core::{FastPath, Input, Taken, Unfinished};
 use plait_model::NodeId;
 use plait_model::topology::ZoneId;
 use plait_net::frame::{Reader, Writer};
 use plait_net::tls::Stream;
-use plait_protocol::wire::side::{Favour, Help};
+use plait_protocol::wire::side::{Help, SideRequest};
 use plait_protocol::wire::{Opening, ZoneRoute};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::{self, UnboundedSender};
@@ -39,13 +39,13 @@ struct Waiting {
     replier: UnboundedSender<Outgoing>,
 }
 
-type Queue = mpsc::Receiver<(Favour, Waiting)>;
+type Queue = mpsc::Receiver<(SideRequest, Waiting)>;
 
 enum Side {
     /// How often it was missed, since when.
     Closed(u32, Instant),
     Opening,
-    Open(mpsc::Sender<(Favour, Waiting)>),
+    Open(mpsc::Sender<(SideRequest, Waiting)>),
 }
 
 thread_local! {
@@ -53,21 +53,23 @@ thread_local! {
     static SIDES: RefCell<FxHashMap<(ZoneId, NodeId), Side>> = RefCell::default();
 }
 
-/// Passes what a shortcut left to a side link, or else gives it back.
+/// Passes what a fast path left to a side link, or else gives it back.
 pub fn offer(
     shared: &Arc<Shared>,
-    shortcut: &Shortcut,
+    fast_path: &FastPath,
     input: Input,
     replier: &UnboundedSender<Outgoing>,
 ) -> Option<Input> {
     let Input::Unfinished(read) = input else { return Some(input) };
-    let Some((node, favour)) = shortcut.favour(&read) else { return Some(Input::Unfinished(read)) };
+    let Some((node, side_request)) = fast_path.side_request(&read) else {
+        return Some(Input::Unfinished(read));
+    };
     SIDES.with_borrow_mut(|sides| {
         let side = sides.entry((shared.zone, node)).or_insert_with(|| Side::Closed(0, Instant::now()));
         match side {
             Side::Open(queue) => {
                 if let Ok(room) = queue.try_reserve() {
-                    room.send((favour, Waiting { read, replier: replier.clone() }));
+                    room.send((side_request, Waiting { read, replier: replier.clone() }));
                     return None;
                 }
             }
@@ -143,9 +145,9 @@ async fn carry(
             }
             mut next = queue.recv(), if asked.len() < WINDOW => {
                 let_others_run().await;
-                while let Some((favour, waiting)) = next {
+                while let Some((side_request, waiting)) = next {
                     asked.push_back(waiting);
-                    output.push(&favour)?;
+                    output.push(&side_request)?;
                     next = (asked.len() < WINDOW).then(|| queue.try_recv().ok()).flatten();
                 }
                 unsent = true;
@@ -155,12 +157,12 @@ async fn carry(
 }
 
 fn resume(shared: &Arc<Shared>, Waiting { read, replier }: Waiting, help: Help) {
-    shared.threads.vigil.note_read();
+    shared.threads.busy_poll.note_read();
     let Some(local) = shared.at_hand() else { return shared.handle([Input::Unfinished(read)]) };
-    match local.shortcut().resume(&local, read, help) {
+    match local.fast_path().resume(&local, read, help) {
         Taken::Answered(reply) => drop(replier.send((reply, 0))),
         Taken::Passed(passed) => {
-            if let Some(input) = offer(shared, local.shortcut(), passed.into(), &replier) {
+            if let Some(input) = offer(shared, local.fast_path(), passed.into(), &replier) {
                 shared.handle([input]);
             }
         }
@@ -178,10 +180,10 @@ pub async fn help(shared: Arc<Shared>, node: NodeId, stream: Stream) -> io::Resu
         caller.answered(Instant::now());
         let Some(first) = input.next().await? else { return Ok(()) };
         caller.asked(&shared.threads.naps, Instant::now());
-        shared.threads.vigil.note_read();
+        shared.threads.busy_poll.note_read();
         let (mut next, local) = (Some(first), shared.at_hand());
-        while let Some(favour) = next {
-            let help = local.as_ref().map(|local| local.shortcut().help(local, node, favour));
+        while let Some(side_request) = next {
+            let help = local.as_ref().map(|local| local.fast_path().help(local, node, side_request));
             output.push(&help.unwrap_or_default())?;
             next = if output.has_room() { input.buffered()? } else { None };
         }

@@ -29,8 +29,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::width::{LinkWidth, Width};
+use crate::busy_poll::BusyPoll;
 use crate::naps::Naps;
-use crate::vigil::Vigil;
 
 /// Host names that a runtime may be in the course of resolving at once.
 const RESOLVERS: usize = 128;
@@ -146,11 +146,12 @@ impl Runtimes {
         Some((kind, self.group(kind).width())).filter(|&(_, width)| width > 0)
     }
 
-    async fn follow_load(self: Arc<Self>, naps: Arc<Naps>, vigil: Arc<Vigil>) {
+    async fn follow_load(self: Arc<Self>, naps: Arc<Naps>, busy_poll: Arc<BusyPoll>) {
         let (mut spare, mut bulk, mut copies) =
             (Width::default(), LinkWidth::default(), LinkWidth::default());
-        let times =
-            || [worked(&self.main) + self.spare.worked(), naps.total(), vigil.total(), self.bulk.worked()];
+        let times = || {
+            [worked(&self.main) + self.spare.worked(), naps.total(), busy_poll.total(), self.bulk.worked()]
+        };
         loop {
             let (began, before) = (Instant::now(), times());
             tokio::time::sleep(PERIOD).await;
@@ -158,7 +159,7 @@ impl Runtimes {
             let [busy, napped, polled, on_bulk] =
                 std::array::from_fn(|at| (after[at] - before[at]).div_duration_f64(period));
             if polled > 0.0 {
-                spare.note_polling(vigil.machine());
+                spare.note_polling(busy_poll.machine());
             }
             spare.adjust(busy - napped - polled, self.spare.threads.len());
             bulk.adjust(|times| 1 + (times * on_bulk / BULK_LOAD) as usize);
@@ -178,7 +179,7 @@ pub struct Threads {
     runtimes: Arc<Runtimes>,
     seats: Arc<Semaphore>,
     pub naps: Arc<Naps>,
-    pub vigil: Arc<Vigil>,
+    pub busy_poll: Arc<BusyPoll>,
 }
 
 impl Threads {
@@ -219,11 +220,11 @@ impl Threads {
             turns: Default::default(),
             copied_bytes: 0.into(),
         });
-        let vigil = Arc::<Vigil>::default();
+        let busy_poll = Arc::<BusyPoll>::default();
         if !others.is_empty() {
-            main.spawn(runtimes.clone().follow_load(naps.clone(), vigil.clone()));
+            main.spawn(runtimes.clone().follow_load(naps.clone(), busy_poll.clone()));
         }
-        Ok((Self { site, runtimes, seats: Arc::new(Semaphore::new(SEATS)), naps, vigil }, main, others))
+        Ok((Self { site, runtimes, seats: Arc::new(Semaphore::new(SEATS)), naps, busy_poll }, main, others))
     }
 
     pub fn has_spare(&self) -> bool {

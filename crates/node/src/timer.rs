@@ -7,7 +7,7 @@ use plait_core::next_batch;
 use plait_protocol::Now;
 
 use crate::gathering::LEAST_GAP;
-use crate::shared::{Outlook, Shared};
+use crate::shared::{Shared, TimerState};
 use crate::threads::let_others_run;
 
 pub async fn keep_time(shared: Arc<Shared>) {
@@ -20,7 +20,7 @@ pub async fn keep_time(shared: Arc<Shared>) {
             gathering.look();
             let_others_run().await;
         }
-        let Outlook { alarm, hurried_until, batch_gap } = shared.advance();
+        let TimerState { alarm, hurried_until, batch_gap } = shared.advance();
         gathering.set_gap(batch_gap);
         next_look = next_batch(now, batch_gap.max(LEAST_GAP));
         // The next look is soon enough for every other timer, and saves each its own wake-up.

@@ -17,7 +17,7 @@ use plait_model::{NodeId, SiteId, Topology};
 use plait_protocol::wire::ZoneRoute;
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::client::{Hello, ZoneChoice};
-use plait_protocol::wire::peer::{Message, Tidings};
+use plait_protocol::wire::peer::{Message, TopologyUpdate};
 use plait_store::Store;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -74,9 +74,11 @@ impl Zones {
         let (topology, policy) = (main.router.topology.borrow().clone(), main.policy());
         let running = self.running.borrow().clone();
         for (node, _) in running.values().filter(|it| goes_on(&topology, it)) {
-            let tidings = Tidings { topology: topology.clone(), ..Tidings::default() };
-            let news =
-                [Message::Topology(tidings.into()), Message::Access(Notice::Policy(policy.clone()).into())];
+            let topology_update = TopologyUpdate { topology: topology.clone(), ..TopologyUpdate::default() };
+            let news = [
+                Message::Topology(topology_update.into()),
+                Message::Access(Notice::Policy(policy.clone()).into()),
+            ];
             node.handle(news.map(|message| Input::Peer(node.me, message)));
         }
         self.changes.lock().iter().for_each(|changes| _ = changes.try_send(()));

@@ -4,7 +4,7 @@
 //! in: the home node, or the session from the put's acknowledgement. So a rename that is sent again names a block that is
 //! either acknowledged, or before it in its own log.
 
-use plait_model::change::Freight;
+use plait_model::change::MovedData;
 use plait_model::{Attrs, Change, Path, Piece, Time};
 
 use crate::wire::client::{Edit, Op};
@@ -40,7 +40,9 @@ impl Op {
         for edit in &mut self.edits {
             match &mut edit.change {
                 Change::Put { pieces, .. } => pieces.push(piece),
-                Change::DepartedWith { freight, .. } => **freight = Freight::of(&[piece], freight.losses),
+                Change::DepartedWith { moved_data, .. } => {
+                    **moved_data = MovedData::of(&[piece], moved_data.losses)
+                }
                 _ => {}
             }
         }

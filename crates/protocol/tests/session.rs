@@ -9,7 +9,7 @@ use plait_protocol::session::{Draft, Event, Past, Series, Session};
 use plait_protocol::wire::client::{
     At, Call, Edit, MOST_SHOWN, Read, Reply, Request, Response, Seq, Value, Welcome,
 };
-use plait_protocol::wire::locks::{LockCall, LockKey, LockKind, MOST_SPANS, Ruling, Span};
+use plait_protocol::wire::locks::{LockCall, LockKey, LockKind, LockResult, MOST_SPANS, Span};
 use plait_protocol::{Error, Now};
 
 const DEADLINE: Now = Duration::from_secs(30);
@@ -218,7 +218,7 @@ fn a_holder_leaves_the_node_on_its_own_machine_once_before_it_writes() {
     assert_eq!(rig.sent().len(), 1);
     let key = LockKey::new(LockKind::File, &Path::file("lock").unwrap());
     let (id, _) = rig.0.lock(Now::ZERO, key, Span::whole(true), DEADLINE, "lock").unwrap();
-    let result = Ok(Value::Lock(Ruling::Yes { enough: Vec::new() }).into());
+    let result = Ok(Value::Lock(LockResult::Yes { enough: Vec::new() }).into());
     rig.0.receive(Now::ZERO, Reply::Done { id, result });
     rig.append("guarded");
     assert!(rig.sent().is_empty());
@@ -235,7 +235,7 @@ fn an_unlock_leaves_no_more_ranges_than_a_node_takes() {
     for (parts, told) in [(MOST_SPANS - 1, MOST_SPANS - 1), (MOST_SPANS + 1, 1)] {
         let mut rig = Rig::open();
         let (id, _) = rig.0.lock(Now::ZERO, key, Span::whole(true), DEADLINE, "lock").unwrap();
-        let result = Ok(Value::Lock(Ruling::Yes { enough: Vec::new() }).into());
+        let result = Ok(Value::Lock(LockResult::Yes { enough: Vec::new() }).into());
         rig.0.receive(Now::ZERO, Reply::Done { id, result });
         let keep = (0..parts as u64).map(|part| Span::new(2 * part, 2 * part, true)).collect();
         rig.0.unlock(Now::ZERO, key, keep, DEADLINE, "unlock");

@@ -1,7 +1,7 @@
 //! A model of freeing, old disks and flushes, small enough to check in every order.
 //!
 //! There is one file with one block. Every site has shown its delete for longer than the retention window, so the
-//! bar may rise at any time. A session at the first site, whose view lacks the delete, may rename the file.
+//! prepared floor may rise at any time. A session at the first site, whose view lacks the delete, may rename the file.
 //!
 //! No step is ever forced, so every partition, pause and lost message is some order of steps. Clocks do not
 //! appear, except as the choice that they gave to [`Design::Guessing`].
@@ -19,13 +19,13 @@ pub use self::steps::Step;
 pub enum Rule {
     /// Only a survey that the process took part in permits freeing.
     OwnSurvey,
-    /// A record is acknowledged only if the partner's bar allows it too.
-    PartnersBar,
+    /// A record is acknowledged only if the partner's prepared floor allows it too.
+    PartnersPreparedFloor,
     /// A survey without a silent machine frees the block only if no other has restarted since it last took part.
     NoRestartMeanwhile,
     /// A record that names bytes below the floor waits for them.
     WaitForBytes,
-    /// A flush counts a thinned copy only once a sweep has checked it.
+    /// A flush counts a compacted copy only once a sweep has checked it.
     CheckedCopies,
 }
 

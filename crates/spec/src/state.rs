@@ -12,13 +12,13 @@ pub type Nodes = u8;
 pub struct Disk {
     /// The block has been freed here, or was never copied.
     pub freed: bool,
-    /// The copy came thinned, or lacks bytes that a record names.
+    /// The copy came compacted, or lacks bytes that a record names.
     pub unchecked: bool,
     pub rename: bool,
     /// Its cut has the rename.
     pub shown: bool,
-    /// Whether its bar and its floor have passed the delete.
-    pub bar: bool,
+    /// Whether its prepared floor and its floor have passed the delete.
+    pub prepared_floor: bool,
     pub floor: bool,
 }
 

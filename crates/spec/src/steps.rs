@@ -26,7 +26,7 @@ pub enum Step {
         site: usize,
     },
 
-    /// The node stores the bar, and says so.
+    /// The node stores the prepared floor, and says so.
     Consent(usize),
     Promise {
         site: usize,
@@ -134,14 +134,16 @@ impl Spec {
     fn spread_rename(&self, state: &mut State, step: Step) -> Option<()> {
         let State { disks, processes, sites, facts, .. } = state;
         match step {
-            Step::Rename(node) if self.sites[node] == 0 && !facts.taken && !disks[node].bar => {
+            Step::Rename(node) if self.sites[node] == 0 && !facts.taken && !disks[node].prepared_floor => {
                 (facts.taken, facts.author, disks[node].rename) = (true, Some(node as u8), true);
             }
             Step::Copy(partner) if self.sites[partner] == 0 => {
                 let author = facts.author.take().map(usize::from)?;
                 (partner != author || self.nodes_of(0).count() == 1).then_some(())?;
                 disks[partner].rename = true;
-                if !self.follows(Rule::PartnersBar) || !(disks[partner].bar || disks[author].bar) {
+                if !self.follows(Rule::PartnersPreparedFloor)
+                    || !(disks[partner].prepared_floor || disks[author].prepared_floor)
+                {
                     // A disk whose node has forgotten nothing may be freeing the bytes while the others are restored.
                     let is_freeing = |node: usize| {
                         let mut basis =
@@ -211,7 +213,7 @@ impl Spec {
             Step::Consent(node) => {
                 // The order matters only at the site that takes the rename.
                 for node in self.nodes_of(self.sites[node]).filter(|&it| it == node || self.sites[it] > 0) {
-                    (disks[node].bar, processes[node].consented) = (true, true);
+                    (disks[node].prepared_floor, processes[node].consented) = (true, true);
                     sites[self.sites[node]].cutter.floor |= disks[node].floor;
                 }
             }
@@ -224,7 +226,7 @@ impl Spec {
                         && !processes[node].seems_old
                         && (silent.is_none() || may_leave_out(node))
                 };
-                let is_stored_elsewhere = live.iter().all(|&site| disks[self.cutter_of(site)].bar);
+                let is_stored_elsewhere = live.iter().all(|&site| disks[self.cutter_of(site)].prepared_floor);
                 let has_rename = heard.clone().any(|node| disks[node].rename);
                 let ends = if site == 0 { has_rename || sites[site].indexed } else { false };
                 (heard.clone().all(is_ready) && is_stored_elsewhere && (!ends || sites[site].indexed))
@@ -246,7 +248,7 @@ impl Spec {
                 let retained = Retained { rename, permit: if rename { 0 } else { permit } };
                 (sites[site].cutter.retained, sites[site].cutter.floor) = (Some(retained), true);
                 let cutter = self.cutter_of(site);
-                (disks[cutter].bar, disks[cutter].floor) = (true, true);
+                (disks[cutter].prepared_floor, disks[cutter].floor) = (true, true);
             }
             _ => return None,
         }
@@ -258,7 +260,7 @@ impl Spec {
         match step {
             Step::Ask(node) if processes.iter().all(|process| process.sweep.is_none()) => {
                 processes[node].sweep = Some((sites[self.sites[node]].cutter.retained?, true));
-                (disks[node].bar, disks[node].floor) = (true, true);
+                (disks[node].prepared_floor, disks[node].floor) = (true, true);
             }
             Step::Conclude(node) => {
                 let (retained, is_current) = processes[node].sweep.take()?;
@@ -297,7 +299,7 @@ impl Spec {
             }
             Step::Restart { site, nodes, restored } => {
                 for node in self.nodes_of(site).filter(|&node| has(nodes, node)) {
-                    let had_bar = disks[node].bar;
+                    let had_prepared_floor = disks[node].prepared_floor;
                     if restored {
                         let own = backup.filter(|&(of, _)| usize::from(of) == node);
                         disks[node] = own.map_or(Disk::default(), |(_, disk)| disk);
@@ -305,7 +307,8 @@ impl Spec {
                     }
                     let wrong_clock =
                         self.design == Design::Guessing { right_clocks: false } && facts.faults > 0;
-                    let seems_old = self.guesses() && ((had_bar && !disks[node].bar) || wrong_clock);
+                    let seems_old = self.guesses()
+                        && ((had_prepared_floor && !disks[node].prepared_floor) || wrong_clock);
                     let counted = self.nodes_of(site).count() < 3;
                     processes[node] = Process { seems_old, counted, ..Process::default() };
                     facts.author.take_if(|author| usize::from(*author) == node);
@@ -345,7 +348,7 @@ impl Spec {
         let knowing = others.filter(|_| is_minority).map(|node| disks[node]).collect::<Vec<_>>();
         if has(restarted, cutter) {
             for disk in knowing {
-                disks[cutter].bar |= disk.bar;
+                disks[cutter].prepared_floor |= disk.prepared_floor;
                 disks[cutter].floor |= disk.floor;
                 disks[cutter].shown |= disk.shown;
             }
@@ -358,7 +361,7 @@ impl Spec {
             }
         }
         for node in self.nodes_of(site).filter(|&node| has(restarted, node)) {
-            disks[node].bar |= disks[cutter].bar && !self.guesses();
+            disks[node].prepared_floor |= disks[cutter].prepared_floor && !self.guesses();
             disks[node].shown = disks[cutter].shown;
         }
     }

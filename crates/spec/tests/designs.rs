@@ -62,7 +62,7 @@ fn guessing_loses_a_flushed_rename_to_a_wrong_clock() {
 fn every_rule_is_needed() {
     let cases: [(_, &[_], _); 5] = [
         (Rule::OwnSurvey, &[0, 1], ACKNOWLEDGED),
-        (Rule::PartnersBar, &[0, 0, 0], ACKNOWLEDGED),
+        (Rule::PartnersPreparedFloor, &[0, 0, 0], ACKNOWLEDGED),
         (Rule::NoRestartMeanwhile, &[0, 0, 0], ACKNOWLEDGED),
         (Rule::WaitForBytes, &[0, 1], SHOWN),
         (Rule::CheckedCopies, &[0, 1], FLUSHED),

@@ -12,8 +12,8 @@ pub struct Lane {
     pub id: LaneId,
     pub dir: Arc<Path>,
     pub work: Inbox<Work>,
-    /// Thinned batches that wait to be packed.
-    pub thinned: Inbox<Vec<Batch>>,
+    /// Compacted batches that wait to be packed.
+    pub compacted: Inbox<Vec<Batch>>,
     /// Held while what the lane holds is changed, and that is reported.
     pub changing: Mutex<()>,
     pub packs: Packs,
@@ -54,7 +54,7 @@ impl Lane {
             id,
             dir: lanes.join(id.to_string()).into(),
             work: Inbox::default(),
-            thinned: Inbox::default(),
+            compacted: Inbox::default(),
             changing: Mutex::default(),
             packs: Packs::default(),
             scraps: Scraps::default(),

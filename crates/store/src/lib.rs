@@ -77,7 +77,7 @@ impl Store {
             .collect();
         let packs =
             lanes.iter().flat_map(|lane| lane.packs.all().into_iter().map(|it| (lane.id, it.range.clone())));
-        let thinned = packs.collect();
+        let compacted = packs.collect();
         let disk = Arc::new(Disk::new(
             owner.node.site,
             directory,
@@ -89,7 +89,7 @@ impl Store {
         ));
         *disk.cut.lock() = stored.cut.clone().unwrap_or_default().into();
         upkeep::start(&disk);
-        Ok((Store { disk }, Recovered { held, thinned, notes, ..stored }))
+        Ok((Store { disk }, Recovered { held, compacted, notes, ..stored }))
     }
 
     /// Starts a job without waiting for the disk. Blocks that are in memory are returned at once;
@@ -97,7 +97,7 @@ impl Store {
     pub fn submit(&self, job: Job) -> Option<Outcome> {
         let disk = &self.disk;
         match job {
-            Job::Write { batches } if batches.iter().any(Batch::is_thinned) => {
+            Job::Write { batches } if batches.iter().any(Batch::is_compacted) => {
                 pack::keep::submit(disk, batches)
             }
             Job::Free { id, lanes, permitted } => pack::free::submit(disk, id, lanes, permitted),

@@ -1,11 +1,11 @@
-//! What is sound of a damaged batch, as a thinned one. Like any such copy it then gets the rest from other holders, so
+//! What is sound of a damaged batch, as a compacted one. Like any such copy it then gets the rest from other holders, so
 //! copies with different damage mend each other, and only the blocks that none has can be declared lost.
 
 use std::ops::Range;
 
 use plait_model::batch::{Batch, HEADER, Header, Outline};
 use plait_model::change::Block;
-use plait_model::thinned::Remains;
+use plait_model::compacted::Remains;
 use plait_model::{LaneId, Offset, Ranges, codec};
 
 use crate::commits::{self, Commits};
@@ -63,5 +63,5 @@ pub fn of(scrap: &Scrap, Damaged { outline, had }: &Damaged, commits: &Commits) 
         }
     }
     (records.is_empty() || has_other_writes || had.is_empty() || !ranges.is_empty())
-        .then(|| Remnant::Sound(Batch::thinned(outline, &Remains { ranges, bytes: bytes.into() })))
+        .then(|| Remnant::Sound(Batch::compacted(outline, &Remains { ranges, bytes: bytes.into() })))
 }

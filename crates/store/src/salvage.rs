@@ -33,7 +33,7 @@ struct Attempts {
     pause: Duration,
     /// The damaged batches of which the last found something left, or could not tell.
     damaged: Ranges,
-    /// Those whose remnants it has stored. A thinned copy from elsewhere does not stand in for them.
+    /// Those whose remnants it has stored. A compacted copy from elsewhere does not stand in for them.
     packed: Ranges,
     /// The bytes in those. Until its next sweep the node may still take them for gone.
     saved: Ranges,
@@ -49,7 +49,7 @@ struct Damage {
 }
 
 impl Damage {
-    /// A thinned copy from elsewhere supplies the outlines that `marred` lacks among the scrap's `own`.
+    /// A compacted copy from elsewhere supplies the outlines that `marred` lacks among the scrap's `own`.
     fn new(disk: &Arc<Disk>, lane: &Arc<Lane>, marred: Ranges, own: Vec<Outline>) -> Self {
         let (mut batches, mut unoutlined) = (own, marred);
         batches.iter().for_each(|outline| unoutlined.remove(span(outline)));
@@ -191,9 +191,9 @@ fn from_segment(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap, start: Offset
     blank.iter().for_each(|range| scrap.left.lock().remove(range));
     // A rewrite of a pack would not read a segment that lies within it.
     let packed = lane.packs.held();
-    let (thinned, whole) =
+    let (compacted, whole) =
         batches.into_iter().partition(|it| packed.bytes_within(it.header.start..it.header.end()) > 0);
-    pack(disk, lane, scrap, thinned);
+    pack(disk, lane, scrap, compacted);
     write::salvaged(disk, lane, scrap, whole);
     let left = scrap.left.lock().clone();
     shrink(scrap, start, &packed.without(&left))?;
@@ -220,7 +220,9 @@ fn from_pack(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap, range: &Range<Of
     let (mut sound, mut damaged) = (Vec::new(), Damage::default());
     for frame in frames {
         match reader.batches(frame) {
-            Ok(batches) => sound.extend(batches.iter().map(|(outline, kept)| Batch::thinned(outline, kept))),
+            Ok(batches) => {
+                sound.extend(batches.iter().map(|(outline, kept)| Batch::compacted(outline, kept)))
+            }
             Err(_) => {
                 let own = reader.outlines(frame).unwrap_or_default();
                 let mut damage = Damage::new(disk, lane, frame.range.clone().into(), own);

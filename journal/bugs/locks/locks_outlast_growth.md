@@ -10,4 +10,4 @@ The number of witnesses that a hold needed also rose with the panel, before the 
 **Fix.** A node doubts only holds in its own panels, and speaks for the others until the site's nodes have all recovered. For that
 time the witnesses that sufficed under the earlier panels suffice, if too few nodes are silent to have ended the hold. New nodes recover without being asked.
 
-**Test.** `tests/faults/locks/locks_outlast_growth.py`, and in the simulation `locks_stay_held_when_their_panels_grow_beside_a_silent_node`.
+**Test.** `tests/faults/locks/locks_outlast_growth.py`, and in the simulation `locks_stay_held_when_their_voter_groups_grow_beside_a_silent_node`.

@@ -9,4 +9,4 @@ stayed held back, with nothing left to declare.
 
 **Fix.** When a range is declared lost, a keeper reads the needs of each log again that has one there. It then goes by what a new keeper would find.
 
-**Test.** `traces_of_loss::a_keeper_holds_no_log_back_for_records_that_are_declared_lost` in the simulator.
+**Test.** `traces_of_loss::a_primary_holds_no_log_back_for_records_that_are_declared_lost` in the simulator.

@@ -14,4 +14,4 @@ name, so any answer could be "not found" for an old file, a deleted file that is
 missing record could have deleted or outranked. Only the operator can say that those records will never come. `retire` could declare them lost by
 itself, but would then destroy data without being asked to.
 
-**Test.** `tests/faults/stalls/added_site_outlives_the_others.py`, which is expected to fail at its last check. `floor::new_sites::a_new_site_whose_source_is_destroyed_lists_what_it_lacks_of_the_bar` shows the status and the way out.
+**Test.** `tests/faults/stalls/added_site_outlives_the_others.py`, which is expected to fail at its last check. `floor::new_sites::a_new_site_whose_source_is_destroyed_lists_what_it_lacks_of_the_prepared_floor` shows the status and the way out.

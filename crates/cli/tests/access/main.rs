@@ -15,7 +15,7 @@ use plait_model::query::{Detail, File};
 use plait_model::{Attrs, Change, Deps, Moved, OrderKey, Path, Piece, Topology, limits};
 use plait_protocol::wire::client::{At, Basis, Call, Edit, Op, Read, Reply, Request, Value};
 use plait_protocol::wire::patcher::{Frame, Patcher};
-use plait_protocol::wire::peer::{Message, Tidings};
+use plait_protocol::wire::peer::{Message, TopologyUpdate};
 use plait_protocol::wire::{Opening, Route};
 
 use self::rig::{PATIENCE, Rig, Wire, now};
@@ -179,7 +179,9 @@ fn marked(topology: &Topology, machine: &str) -> Frame {
     let mut topology = Topology { version: topology.version + 10, ..topology.clone() };
     topology.sites[0].nodes[0].machine = machine.into();
     let refused = Patcher::default().send(
-        Message::Topology(Tidings { topology: Arc::new(topology), ..Tidings::default() }.into()),
+        Message::Topology(
+            TopologyUpdate { topology: Arc::new(topology), ..TopologyUpdate::default() }.into(),
+        ),
         |frame| Err(Box::new(frame.clone())),
     );
     *refused.unwrap_err()

@@ -13,11 +13,11 @@ use futures::future::{BoxFuture, join_all};
 use plait_model::{Attrs, Cut, CutName, Path, path};
 use plait_protocol::session::Notice;
 use plait_protocol::wire::client::{At, Call, Read, Response, Value};
-use plait_protocol::wire::locks::{Grant, LockKey, LockKind, Ruling, Span};
+use plait_protocol::wire::locks::{Grant, LockKey, LockKind, LockResult, Span};
 use plait_protocol::{Error, Now};
 
 use super::trees::{Share, Whole};
-use super::{are_covered, contended, ruling};
+use super::{are_covered, contended, lock_result};
 use crate::port::{Machine, unexpected};
 use crate::read_leases::Recalled;
 use crate::{Result, Session};
@@ -52,8 +52,8 @@ pub(super) type Granted = Option<Vec<CutName>>;
 
 /// Another caller of the session may hold the lock, and have lost it. That passes once it has given it up.
 pub(super) fn granted(answer: Result<Response>) -> Result<Granted> {
-    match answer.and_then(ruling) {
-        Ok(Ruling::Yes { enough }) => Ok(Some(enough)),
+    match answer.and_then(lock_result) {
+        Ok(LockResult::Yes { enough }) => Ok(Some(enough)),
         Ok(_) | Err(Error::LockLost) => Ok(None),
         Err(error) => Err(error),
     }

@@ -1,7 +1,7 @@
 //! The lock on all names below a directory.
 //!
 //! The site knows one hold for each session, so the session's callers settle among themselves who has it. Those who
-//! share it also share the questions to its panel.
+//! share it also share the questions to its voter group.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -36,7 +36,7 @@ struct Use {
     /// The callers that share the lock, and the one that is asking to.
     sharers: u32,
     is_asking: bool,
-    /// When the panel last granted it to them, with the cuts that have what earlier holders wrote.
+    /// When the voter group last granted it to them, with the cuts that have what earlier holders wrote.
     granted: Option<(Now, Vec<CutName>)>,
     /// A sharer has left whose writes may still be on their way.
     has_open_writes: bool,

@@ -145,7 +145,7 @@ impl Rename {
             is_met && session.0.trees.moves() == moves
         };
         (self.ahead, self.claim) = (ahead.filter(is_current), Some(claim));
-        // No panel knows the names in a directory.
+        // No voter group knows the names in a directory.
         match self.rules {
             RenameRules { is_dir: false, .. } => Ok(()),
             RenameRules { is_patient: true, .. } => self.session.await_site().await,

@@ -1,7 +1,7 @@
 //! One file made of the stored bytes of others. No data is copied.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use plait_model::change::Freight;
+use plait_model::change::MovedData;
 use plait_model::query::File;
 use plait_model::{Attrs, Change, Path, limits};
 use plait_protocol::Error;
@@ -18,7 +18,7 @@ const AT_ONCE: usize = 32;
 pub struct Concatenation {
     view: Reader,
     files: Vec<File>,
-    /// [`Freight::losses`], from before the layouts were read.
+    /// [`MovedData::losses`], from before the layouts were read.
     losses: u32,
 }
 
@@ -61,7 +61,7 @@ impl Concatenation {
     ) -> Result<Pending> {
         let mut edits = Vec::new();
         for File { stat, pieces, moved, .. } in &self.files {
-            let departures = parts::departures(stat, moved.clone(), &Freight::of(pieces, self.losses));
+            let departures = parts::departures(stat, moved.clone(), &MovedData::of(pieces, self.losses));
             edits.extend(departures.into_iter().map(|change| Edit { path: stat.path.clone(), change }));
         }
         edits.extend(others.into_iter().map(|path| Edit { path, change: Change::Delete }));

@@ -1,7 +1,7 @@
 //! What a rename of the session's [own put](plait_protocol::own_put) asks in place of a layout: whether anyone else has
 //! changed the source since, and whether either name is a directory's.
 
-use plait_model::change::Freight;
+use plait_model::change::MovedData;
 use plait_model::change::meta_bytes;
 use plait_model::late::{Departure, Fate};
 use plait_model::query::{Lineage, Stat};
@@ -17,7 +17,7 @@ use crate::{Pending, Result, Session, gate};
 pub(super) struct Untouched {
     stat: Stat,
     put: OrderKey,
-    /// [`Freight::losses`], from before it was found.
+    /// [`MovedData::losses`], from before it was found.
     losses: u32,
     /// The cut at which it was found.
     pub mark: Option<CutName>,
@@ -92,10 +92,10 @@ impl Session {
         let attrs = Relocation::Rename.attrs_of(&stat, to, &mut Links::new(stat.path.clone(), to.clone()));
         let moved = Moved { through: Some(put), seen: Vec::new() };
         let departure = Departure { moved, began: put, opening: put, is_last: true }.into();
-        let freight = Freight { ranges: Vec::new(), losses }.into();
+        let moved_data = MovedData { ranges: Vec::new(), losses }.into();
         let edits = vec![
             Edit { path: to.clone(), change: Change::Put { attrs, pieces: Vec::new() } },
-            Edit { path: stat.path, change: Change::DepartedWith { departure, freight } },
+            Edit { path: stat.path, change: Change::DepartedWith { departure, moved_data } },
         ];
         self.queue_whole(vec![Draft { edits, ..Draft::default() }], self.0.timeout).await
     }

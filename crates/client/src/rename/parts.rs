@@ -2,7 +2,7 @@
 //! leave no room for another writer's between them.
 
 use plait_model::access::Voucher;
-use plait_model::change::{Freight, meta_bytes};
+use plait_model::change::{MovedData, meta_bytes};
 use plait_model::late::Departure;
 use plait_model::query::Stat;
 use plait_model::{Attrs, Change, Kind, Meta, Moved, Piece, limits};
@@ -68,8 +68,8 @@ fn shares(meta: Meta) -> Vec<Meta> {
     shares
 }
 
-/// The changes that take the file from its old path, if it arrives with this `freight`.
-pub fn departures(stat: &Stat, Moved { through, mut seen }: Moved, freight: &Freight) -> Vec<Change> {
+/// The changes that take the file from its old path, if it arrives with this `moved_data`.
+pub fn departures(stat: &Stat, Moved { through, mut seen }: Moved, moved_data: &MovedData) -> Vec<Change> {
     let rest = seen.split_off(seen.len().min(MOST_SEEN));
     let rest = rest.chunks(MOST_SEEN).map(|seen| Moved { through: None, seen: seen.into() });
     let (began, opening, last) = (stat.lineage.born, stat.lineage.opening(), rest.len());
@@ -79,9 +79,9 @@ pub fn departures(stat: &Stat, Moved { through, mut seen }: Moved, freight: &Fre
     {
         Some((began, opening)) => {
             let departure = Box::new(Departure { moved, began, opening, is_last: part == last });
-            match freight.ranges.is_empty() {
+            match moved_data.ranges.is_empty() {
                 true => Change::Departed(departure),
-                false => Change::DepartedWith { departure, freight: freight.clone().into() },
+                false => Change::DepartedWith { departure, moved_data: moved_data.clone().into() },
             }
         }
         None => Change::MovedAway(moved),

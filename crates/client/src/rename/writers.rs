@@ -48,7 +48,7 @@ impl Session {
         futures::try_join!(self.outwait_moves(path, true), above).map(|(own, above)| own || above)
     }
 
-    /// Likewise, with early sessions' renames, but it does without a panel that is slow.
+    /// Likewise, with early sessions' renames, but it does without a voter group that is slow.
     pub(crate) async fn meet_renames_if_prompt(&self, path: &Path) -> Result<()> {
         let recalling = self.recall(path, None, Default::default());
         if futures::join!(if_prompt(self.announce(path)), if_prompt(recalling)).0.is_some() {

@@ -8,9 +8,9 @@ use plait_model::{Container, LaneId, Offset, codec, limits};
 use plait_protocol::wire::client::{Call, Value};
 use plait_protocol::{Error, Now, ms};
 
-use super::canvass::Canvasses;
 use super::counter::has_no_views;
 use super::gossip::Gossip;
+use super::policy_sync::PolicySyncs;
 use super::quota::Accounts;
 use crate::round::topologies;
 use crate::round::voter::Voter;
@@ -32,7 +32,7 @@ enum Awaited {
 #[derive(Default)]
 pub struct Calls {
     waiting: BTreeMap<Caller, (Awaited, Now)>,
-    pub canvasses: Canvasses,
+    pub policy_syncs: PolicySyncs,
 }
 
 /// How far the lanes go that may have writes which wait for the revocations.
@@ -106,7 +106,7 @@ impl Calls {
 
     pub fn forget(&mut self, conn: ConnId) {
         self.waiting.extract_if(caller::all_on(conn), |_, _| true).for_each(drop);
-        self.canvasses.forget(conn);
+        self.policy_syncs.forget(conn);
     }
 
     /// Gives back a call that is for the home role.
@@ -146,7 +146,7 @@ impl Calls {
                 topologies::confirmed(cx, &topology);
                 return Some(Call::Reconfigure(topology));
             }
-            Call::Canvass { except } => self.canvasses.begin(cx, caller, &except),
+            Call::PolicySync { except } => self.policy_syncs.begin(cx, caller, &except),
             Call::Usage => match cx.policy().quota(container) {
                 Some(quota) => {
                     let ticket = accounts.draw(cx, container);

@@ -38,7 +38,11 @@ impl Ceiling {
     }
 
     pub fn follow(&mut self, cx: &Context, clock: Time) {
-        let early = cx.lookout().outlook.as_ref().map_or(0, |outlook| outlook.ready.assume_arrived().time);
+        let early = cx
+            .early_demand()
+            .remote_cut
+            .as_ref()
+            .map_or(0, |remote_cut| remote_cut.ready.assume_arrived().time);
         self.by_cuts = self.by_cuts(cx).max(early.saturating_add(BEYOND_CUT));
         self.clock = (self.clock(cx).max(clock), cx.now());
     }

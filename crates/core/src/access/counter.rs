@@ -119,7 +119,7 @@ impl Part {
         let Some(turn) = (self.attempts - 1).checked_rem(replicas.len()) else { return };
         // A walk that outlasts the retention window can only go on at a later cut.
         let cut = match &cx.cuts().published {
-            Some((_, newest)) if !cut.covers(&cx.floor().pledge.bar) => newest,
+            Some((_, newest)) if !cut.covers(&cx.floor().pledge.prepared_floor) => newest,
             _ => cut,
         };
         let cut = if self.attempts == 1 { cx.cuts().refer(cut) } else { CutRef::Whole(cut.clone()) };

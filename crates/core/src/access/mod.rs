@@ -3,7 +3,6 @@
 
 mod audit;
 mod calls;
-mod canvass;
 mod ceiling;
 mod client;
 mod counter;
@@ -11,6 +10,7 @@ mod depth;
 mod gossip;
 mod needs;
 mod placement;
+mod policy_sync;
 mod quota;
 mod replies;
 mod requests;
@@ -47,7 +47,7 @@ use crate::state::io::{AuditEvent, ConnId, Principal};
 use crate::state::pace::Every;
 
 /// What is left to do when a call is answered.
-enum Sequel {
+enum Continuation {
     Vouch,
     Record(String),
 }
@@ -59,7 +59,7 @@ pub struct Guard {
     /// The connections that have requests held.
     holding: BTreeSet<ConnId>,
     expiring: BTreeSet<(Time, ConnId)>,
-    sequels: BTreeMap<Caller, Sequel>,
+    continuations: BTreeMap<Caller, Continuation>,
     gossip: Gossip,
     /// The policy that the open connections were last checked against.
     enforced: Arc<Policy>,
@@ -83,14 +83,14 @@ fn is_catching_up(cx: &Context, voter: &Voter) -> bool {
 impl Guard {
     pub fn new(cx: &mut Context, counts: Counts) -> Self {
         let gossip = Gossip::new(cx);
-        let (clients, holding, expiring, sequels, counter, calls, reassuring) = Default::default();
+        let (clients, holding, expiring, continuations, counter, calls, reassuring) = Default::default();
         let (enforced, clock) = (cx.policy().clone(), cx.wall());
         Self {
             key: KeyId::default(),
             clients,
             holding,
             expiring,
-            sequels,
+            continuations,
             gossip,
             enforced,
             placed_by: (cx.topology_stamp(), 0),
@@ -135,8 +135,8 @@ impl Guard {
         self.holding.remove(&conn);
         self.expiring.remove(&(client.who.credential.terms.expires.unwrap_or(0), conn));
         self.calls.forget(conn);
-        for (_, sequel) in self.sequels.extract_if(caller::all_on(conn), |_, _| true) {
-            if let Sequel::Record(act) = sequel {
+        for (_, continuation) in self.continuations.extract_if(caller::all_on(conn), |_, _| true) {
+            if let Continuation::Record(act) = continuation {
                 let error = Some("the connection ended before the outcome was known".into());
                 client.audit(cx, AuditEvent::Admin { act, error });
             }
@@ -164,13 +164,13 @@ impl Guard {
                 self.gossip.has_heard_abroad = true;
                 self.gossip.join(cx, voter, &policy, from)
             }
-            Notice::Canvass { id, digest } if self.gossip.is_saved() => {
+            Notice::PolicySync { id, digest } if self.gossip.is_saved() => {
                 let differing = (digest != cx.policy_digest()).then(|| cx.policy().clone());
                 gossip::tell(cx, from, Notice::Canvassed { id, key: self.key, differing });
             }
-            Notice::Canvass { .. } => {}
+            Notice::PolicySync { .. } => {}
             Notice::Canvassed { id, key, differing } => {
-                self.calls.canvasses.answered(from, id, key, differing.as_deref());
+                self.calls.policy_syncs.answered(from, id, key, differing.as_deref());
                 differing.inspect(|theirs| self.gossip.compared(cx, voter, from, theirs));
             }
             Notice::Count { container, ticket } => self.counter.request(cx, voter, from, container, ticket),
@@ -269,7 +269,7 @@ impl Guard {
         self.counter.tick(cx, voter);
         self.accounts.save(cx);
         self.depths.tick(cx.now());
-        self.calls.canvasses.tick(cx);
+        self.calls.policy_syncs.tick(cx);
         if self.summing_up.due(cx.now(), ms(1000)) {
             self.clients.values_mut().for_each(|client| client.sum_up_denials(cx));
         }

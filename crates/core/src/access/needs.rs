@@ -48,7 +48,7 @@ pub fn of_call(call: &Call) -> Need {
         Call::Reconfigure(_)
         | Call::Inventory { .. }
         | Call::StatusOf(_)
-        | Call::Canvass { .. }
+        | Call::PolicySync { .. }
         | Call::Vouch(_)
         | Call::VouchFor(..)
         | Call::Policy
@@ -82,7 +82,7 @@ fn of_read(read: &Read) -> Need {
         | Read::Lost(_)
         | Read::History(_)
         | Read::SizeAfter { .. }
-        | Read::Tenure { .. }
+        | Read::Lifespan { .. }
         | Read::Search(..)
         | Read::EntryTimes(_) => Need::Read,
     }

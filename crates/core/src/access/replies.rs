@@ -7,7 +7,7 @@ use plait_protocol::wire::client::{Reply, Response, Value, Welcome};
 
 use super::needs::Need;
 use super::vouchers::Signer;
-use super::{Guard, Sequel};
+use super::{Continuation, Guard};
 use crate::state::context::Context;
 use crate::state::io::{AuditEvent, ConnId, Output};
 
@@ -75,13 +75,13 @@ impl Guard {
             Reply::Done { result: Ok(Response { value: Value::Containers(all), .. }), .. } => {
                 all.retain(|container| client.may_read(container.as_str()))
             }
-            Reply::Done { id, result } => match (self.sequels.remove(&(conn, *id)), result) {
-                (Some(Sequel::Vouch), Ok(response)) => {
+            Reply::Done { id, result } => match (self.continuations.remove(&(conn, *id)), result) {
+                (Some(Continuation::Vouch), Ok(response)) => {
                     if let Some(signer) = signer() {
                         signer.vouch_for_layouts(&mut response.value);
                     }
                 }
-                (Some(Sequel::Record(act)), result) => client
+                (Some(Continuation::Record(act)), result) => client
                     .audit(cx, AuditEvent::Admin { act, error: result.as_ref().err().map(Error::to_string) }),
                 _ => {}
             },

@@ -5,7 +5,7 @@ use plait_protocol::wire::client::{MOST_SHOWN, Op, Reply, Request};
 
 use super::needs::{self, Need};
 use super::quota::Decision;
-use super::{Guard, Sequel, audit, calls, is_catching_up, placement, vouchers};
+use super::{Continuation, Guard, audit, calls, is_catching_up, placement, vouchers};
 use crate::home::Home;
 use crate::round::voter::Voter;
 use crate::state::context::Context;
@@ -148,11 +148,13 @@ impl Guard {
                 }
                 if let Some(act) = audit::act_of(&call, policy) {
                     // An id that is used twice must not hide the first act.
-                    if let Some(Sequel::Record(act)) = self.sequels.insert((conn, id), Sequel::Record(act)) {
+                    if let Some(Continuation::Record(act)) =
+                        self.continuations.insert((conn, id), Continuation::Record(act))
+                    {
                         client.audit(cx, AuditEvent::Admin { act, error: None });
                     }
                 } else if client.is_limited() && needs::gives_layout(&call) {
-                    self.sequels.insert((conn, id), Sequel::Vouch);
+                    self.continuations.insert((conn, id), Continuation::Vouch);
                 }
                 let state = (&mut self.gossip, &mut self.accounts);
                 let call = self.calls.take(cx, voter, state, ((conn, id), &client.who, &container), call);
@@ -163,8 +165,8 @@ impl Guard {
                 Verdict::Pass(request)
             }
             Request::Cancel(id) => {
-                self.sequels
-                    .extract_if((conn, id)..=(conn, id), |_, it| matches!(it, Sequel::Vouch))
+                self.continuations
+                    .extract_if((conn, id)..=(conn, id), |_, it| matches!(it, Continuation::Vouch))
                     .for_each(drop);
                 Verdict::Pass(request)
             }

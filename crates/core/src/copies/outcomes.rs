@@ -48,7 +48,7 @@ impl Reclaimer {
 
 /// The range has lost bytes that records may name.
 pub fn thinner(cx: &mut Context, lane: LaneId, range: Range<Offset>) {
-    cx.disk_mut().thinning.doubt(lane, range);
+    cx.disk_mut().compaction.doubt(lane, range);
     cx.save_pledge();
 }
 

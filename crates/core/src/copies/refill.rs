@@ -50,7 +50,7 @@ pub struct Seeker {
     latency: Duration,
     /// When each other site was last out of reach.
     silent: BTreeMap<SiteId, Now>,
-    /// Thinned batches that wait for the next sweep to store them, and their size.
+    /// Compacted batches that wait for the next sweep to store them, and their size.
     found: (BTreeMap<LaneId, Vec<Batch>>, usize),
     /// Bytes have been found, or found to be gone, since the last sweep.
     pub has_news: bool,
@@ -99,7 +99,7 @@ impl Seeker {
             let (mut holders, absent): (Vec<_>, Vec<_>) =
                 holders.map(|(node, _)| node).partition(|&node| cx.directory().is_up(node));
             holders.sort_by_key(|&node| (node.site == cx.me().site, node.number ^ cx.me().number));
-            let sees_all = absent.is_empty() && knows_every_card(cx);
+            let sees_all = absent.is_empty() && knows_every_node_report(cx);
             self.go_on(cx, Search { lack, holders, is_thorough: true, sees_all });
         }
     }
@@ -123,7 +123,7 @@ impl Seeker {
         {
             // A site whose floor is behind also seeks what the others have rightly freed.
             tracing::info!(%lane, ?batches, bytes = bytes.bytes(), "no holder has these bytes; the status lists them as missing if a file needs them");
-            cx.disk_mut().thinning.gone.extend(bytes.iter().map(|range| (*lane, range)));
+            cx.disk_mut().compaction.gone.extend(bytes.iter().map(|range| (*lane, range)));
             self.has_news = true;
         }
     }
@@ -187,21 +187,26 @@ fn is_held(cx: &Context, Batch { header, .. }: &Batch) -> bool {
 
 /// The incarnation of a node that is up.
 fn process_of(cx: &Context, node: NodeId) -> Option<u64> {
-    cx.directory().listings().get(&node).filter(|_| cx.directory().is_up(node)).map(|it| it.card.incarnation)
+    cx.directory()
+        .listings()
+        .get(&node)
+        .filter(|_| cx.directory().is_up(node))
+        .map(|it| it.node_report.incarnation)
 }
 
 /// Whether a live holder says that it has the bytes.
 fn is_on_offer(cx: &Context, lack: &Lack) -> bool {
     cx.directory().holders(lack.lane).any(|(node, held)| {
-        let copies = held.without(&cx.directory().listings()[&node].card.lacks(lack.lane));
+        let copies = held.without(&cx.directory().listings()[&node].node_report.lacks(lack.lane));
         node != cx.me() && cx.directory().is_up(node) && copies.covers(&lack.batches)
     })
 }
 
 /// Whether every site is heard, and each of its nodes has said what it holds. After a site's restart, those that
-/// have yet to start are listed with empty cards.
-fn knows_every_card(cx: &Context) -> bool {
-    let has_spoken = |node| cx.directory().listings().get(&node).is_some_and(|it| !it.card.lanes.is_empty());
+/// have yet to start are listed with empty node reports.
+fn knows_every_node_report(cx: &Context) -> bool {
+    let has_spoken =
+        |node| cx.directory().listings().get(&node).is_some_and(|it| !it.node_report.lanes.is_empty());
     cx.other_sites().all(|site| cx.directory().contacts().get(&site.id).is_some_and(|it| it.reachable))
         && cx.topology().live_sites().flat_map(|site| site.member_ids()).all(has_spoken)
 }
@@ -209,7 +214,7 @@ fn knows_every_card(cx: &Context) -> bool {
 /// A disk takes one form of each batch at a time, and several holders may each have a part of it.
 fn add(found: &mut Vec<Batch>, batch: Batch) {
     match found.iter_mut().find(|it| it.header.start == batch.header.start) {
-        Some(same) => *same = Batch::thinned(&batch.outline(), &same.remains().with(&batch.remains())),
+        Some(same) => *same = Batch::compacted(&batch.outline(), &same.remains().with(&batch.remains())),
         None => found.push(batch),
     }
 }
@@ -219,13 +224,14 @@ fn add(found: &mut Vec<Batch>, batch: Batch) {
 fn was_sought_in_vain(cx: &Context, lack: &Lack) -> bool {
     let others =
         cx.directory().holders(lack.lane).filter(|&(node, _)| node != cx.me() && cx.directory().is_up(node));
-    let cards = others.filter_map(|(node, _)| Some(&cx.directory().listings().get(&node)?.card));
-    let gone: Ranges = cards.flat_map(|card| card.gone.of(lack.lane).iter()).collect();
+    let node_reports =
+        others.filter_map(|(node, _)| Some(&cx.directory().listings().get(&node)?.node_report));
+    let gone: Ranges = node_reports.flat_map(|node_report| node_report.gone.of(lack.lane).iter()).collect();
     lack.bytes.iter().all(|range| gone.covers(&range))
 }
 
 pub fn is_gone(cx: &Context, lack: &Lack) -> bool {
-    lack.bytes.iter().all(|range| cx.disk().thinning.gone.of(lack.lane).covers(&range))
+    lack.bytes.iter().all(|range| cx.disk().compaction.gone.of(lack.lane).covers(&range))
 }
 
 #[cfg(test)]
@@ -242,7 +248,7 @@ mod tests {
         let part = |wanted: &[Offset]| {
             let starts = wanted.iter().map(|word| whole.header.data().start + word * 3);
             let wanted: Ranges = starts.map(|start| start..start + 3).collect();
-            Batch::thinned(&whole.outline(), &whole.remains().without(&wanted.gaps(whole.header.data())))
+            Batch::compacted(&whole.outline(), &whole.remains().without(&wanted.gaps(whole.header.data())))
         };
         let mut found = Vec::new();
         add(&mut found, part(&[2]));

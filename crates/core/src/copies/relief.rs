@@ -19,8 +19,10 @@ pub fn next(cx: &Context, after: Option<LaneId>) -> Option<(LaneId, Range<Offset
     if cx.disk().room() != Room::Ample || !cx.is_caught_up() || cx.is_draining() {
         return None;
     }
-    let scarce = cx.directory().listings().values().filter(|listing| listing.card.room == Room::Scarce);
-    let lanes: BTreeSet<_> = scarce.flat_map(|listing| listing.card.holdings.keys().copied()).collect();
+    let scarce =
+        cx.directory().listings().values().filter(|listing| listing.node_report.room == Room::Scarce);
+    let lanes: BTreeSet<_> =
+        scarce.flat_map(|listing| listing.node_report.holdings.keys().copied()).collect();
     let (done, due): (Vec<_>, Vec<_>) = lanes.into_iter().partition(|&lane| Some(lane) <= after);
     due.into_iter().chain(done).find_map(|lane| Some((lane, first_in(cx, lane)?)))
 }

@@ -1,4 +1,4 @@
-//! Answers other holders' searches for bytes that they lack, within the ration of the link to their site.
+//! Answers other holders' searches for bytes that they lack, within the bandwidth share of the link to their site.
 
 use std::collections::VecDeque;
 
@@ -54,8 +54,8 @@ impl Supplier {
             let unwanted: Ranges = supply.lack.bytes.gaps(batch.header.data());
             let wanted = batch.remains().without(&unwanted);
             if !wanted.ranges.is_empty() {
-                let thinned = Batch::thinned(&batch.outline(), &wanted);
-                supply.answer.batches.push((batch.header.start, thinned.bytes));
+                let compacted = Batch::compacted(&batch.outline(), &wanted);
+                supply.answer.batches.push((batch.header.start, compacted.bytes));
             }
             // A neighbour goes by the same index. A declared loss can make that name bytes again unnoticed.
             let (lane, range) = (batch.header.lane, batch.header.start..batch.header.end());
@@ -64,11 +64,11 @@ impl Supplier {
             if supply.asker.site == cx.me().site
                 && !missed.is_empty()
                 && !self.doubted.of(lane).covers(&range)
-                && cx.disk().thinning.lacks().of(lane).bytes_within(range.clone()) == 0
+                && cx.disk().compaction.lacks().of(lane).bytes_within(range.clone()) == 0
             {
                 self.doubted.insert(lane, range.clone());
                 let Lack { bare, .. } = Lack::new(lane, range, missed, &batch.remains().ranges);
-                bare.iter().for_each(|range| cx.disk_mut().thinning.doubt(lane, range));
+                bare.iter().for_each(|range| cx.disk_mut().compaction.doubt(lane, range));
             }
             supply.lack.batches.start = batch.header.end();
         }
@@ -81,7 +81,7 @@ impl Supplier {
         self.release(cx);
     }
 
-    /// Sends the answers that are ready, as far as the rations allow.
+    /// Sends the answers that are ready, as far as the bandwidth shares allow.
     pub fn release(&mut self, cx: &mut Context) {
         let may_go = |cx: &mut Context, it: &Supply| {
             let is_free = it.asker.site == cx.me().site || it.answer.batches.is_empty();

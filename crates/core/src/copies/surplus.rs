@@ -98,7 +98,7 @@ fn state_of_site(cx: &Context) -> (TopologyStamp, u32) {
 
 /// Whether the disk has the batches, with all their bytes that records name.
 fn has_copy(cx: &Context, lane: LaneId, range: &Range<Offset>) -> bool {
-    cx.disk().holds(lane, range) && !cx.disk().thinning.may_lack(lane, range)
+    cx.disk().holds(lane, range) && !cx.disk().compaction.may_lack(lane, range)
 }
 
 fn read(cx: &mut Context, lane: LaneId, from: Offset) -> JobId {

@@ -23,7 +23,7 @@ use crate::state::context::Context;
 
 /// Regions whose blocks one sweep lists.
 const MOST_LISTED: usize = 256;
-/// A card lists whole batches in place of more ranges than this.
+/// A node report lists whole batches in place of more ranges than this.
 const MOST_SOUGHT: usize = 64 << 10;
 /// A region is listed again when its count has changed by one part in this many.
 const CHANGE: u64 = 64;
@@ -131,13 +131,13 @@ fn sufficient(
     }
     for lack in lacking {
         let needed = lack.bytes.without(&unshown.of(lack.lane).within(lack.batches.clone()).collect());
-        if needed.iter().all(|range| cx.disk().thinning.gone.of(lack.lane).covers(&range)) {
+        if needed.iter().all(|range| cx.disk().compaction.gone.of(lack.lane).covers(&range)) {
             needed.iter().for_each(|range| sufficient.remove(lack.lane, range));
         } else {
             sufficient.remove(lack.lane, lack.batches.clone());
         }
     }
-    sufficient.without(&cx.disk().thinning.unchecked)
+    sufficient.without(&cx.disk().compaction.unchecked)
 }
 
 impl Sweeper {
@@ -153,7 +153,7 @@ impl Sweeper {
             freeing.into_iter().chain(asking).chain(&cx.floor().revision).chain(&cx.floor().latest);
         if !in_use.clone().all(|revision| revision.term == term) {
             Checked::No
-        } else if !cx.disk().thinning.is_thinned {
+        } else if !cx.disk().compaction.is_compacted {
             Checked::Whole(in_use.next().map_or(0, |revision| revision.id))
         } else {
             self.swept.as_ref().filter(|it| it.term == term).map_or(Checked::No, |it| Checked::Swept(it.id))
@@ -176,7 +176,7 @@ impl Sweeper {
         self.asked = Some(cx.now());
         let haste = match () {
             () if is_hurried => Haste::Awaited,
-            () if is_scarce(cx) || !cx.disk().thinning.in_doubt().is_empty() => Haste::Scarce,
+            () if is_scarce(cx) || !cx.disk().compaction.in_doubt().is_empty() => Haste::Scarce,
             () => Haste::None,
         };
         self.asking.take_if(|asking| {
@@ -205,7 +205,7 @@ impl Sweeper {
                 && cx.now() < settled.at + LIST_AGAIN_AFTER
         });
         let mut doubtful = self.named_anew.clone();
-        doubtful.extend(regions_of(&cx.disk().thinning.lacks()));
+        doubtful.extend(regions_of(&cx.disk().compaction.lacks()));
         let is_unsettled = |region: &Region| cx.may_free(revision) && !self.settled.contains_key(region);
         let mut due: Vec<_> =
             tallies.keys().copied().filter(|it| doubtful.contains(it) || is_unsettled(it)).collect();
@@ -235,21 +235,21 @@ impl Sweeper {
                 tallies.entry(region).or_insert(empty).held += part.end - part.start;
             }
         }
-        let (due, thinning) = (self.due(cx, &revision, &tallies), &cx.disk().thinning);
+        let (due, compaction) = (self.due(cx, &revision, &tallies), &cx.disk().compaction);
         let swept = self.swept.as_ref().filter(|it| it.term == revision.term).map(|it| it.id);
         let has_deaths = self.freed_by.as_ref().is_none_or(|last| differ(&revision, last));
         let has_work = (cx.may_free(&revision)
             && (has_deaths || tallies.len() > self.settled.len())
             && !tallies.is_empty())
-            || !thinning.in_doubt().is_empty()
-            || !thinning.gone.is_empty()
-            || (thinning.is_thinned && swept != Some(revision.id));
+            || !compaction.in_doubt().is_empty()
+            || !compaction.gone.is_empty()
+            || (compaction.is_compacted && swept != Some(revision.id));
         if !has_work {
             self.asks_again = false;
             return None;
         }
-        // An earlier revision than any that a copy was thinned by would name blocks that are rightly gone.
-        let has_new_copies = cx.disk_mut().thinning.begin_check();
+        // An earlier revision than any that a copy was compacted by would name blocks that are rightly gone.
+        let has_new_copies = cx.disk_mut().compaction.begin_check();
         let earliest = swept.filter(|_| !has_new_copies).unwrap_or(revision.id).max(revision.oldest);
 
         let layout = cx.directory().layout(cx.site().shards);
@@ -259,7 +259,7 @@ impl Sweeper {
             Some((shard, (cx.pick(&ready)?, Reminders::default())))
         };
         let awaited = ShardId::all(layout).map(choose).collect::<Option<_>>()?;
-        let lacks = revision.shown.as_ref().map(|_| cx.disk().thinning.lacks()).unwrap_or_default();
+        let lacks = revision.shown.as_ref().map(|_| cx.disk().compaction.lacks()).unwrap_or_default();
         let shown: BTreeMap<_, _> = regions_of(&lacks).map(|region| (region, Vec::new())).collect();
         let above_floor = shown.keys().filter(|region| !tallies.contains_key(region)).take(MOST_LISTED);
         let question = Arc::new(Question {
@@ -275,7 +275,7 @@ impl Sweeper {
         Some(Asking {
             question,
             revision,
-            since: cx.disk().thinning.horizon.clone(),
+            since: cx.disk().compaction.horizon.clone(),
             awaited,
             tallies,
             shown,
@@ -297,12 +297,14 @@ impl Sweeper {
             }
         }
         let Some(asking) = self.asking.take_if(|asking| asking.awaited.is_empty()) else { return };
-        let is_thinned = |region: &Region| {
-            cx.disk().thinning.is_thinned && region.range().start < self.floor.upto(region.lane)
+        let is_compacted = |region: &Region| {
+            cx.disk().compaction.is_compacted && region.range().start < self.floor.upto(region.lane)
         };
         let is_further = !asking.since.reaches(&asking.revision.retained.horizon);
-        let anew =
-            asking.tallies.iter().filter(|(region, it)| it.is_named_anew && is_further && is_thinned(region));
+        let anew = asking
+            .tallies
+            .iter()
+            .filter(|(region, it)| it.is_named_anew && is_further && is_compacted(region));
         self.named_anew = anew.map(|(&region, _)| region).collect();
         // A second question, with those lists, spares the flushes a wait for the next sweep.
         self.asks_again = !self.asks_again && !self.named_anew.is_subset(&asking.question.listed);
@@ -325,7 +327,7 @@ impl Sweeper {
         }
         let patience =
             if is_scarce(cx) { Duration::ZERO } else { MOST_PATIENCE.min(cx.floor().retention * 4) };
-        let (mut lanes, in_doubt) = (BTreeMap::<LaneId, Unnamed>::new(), cx.disk().thinning.in_doubt());
+        let (mut lanes, in_doubt) = (BTreeMap::<LaneId, Unnamed>::new(), cx.disk().compaction.in_doubt());
         let new = |lane| {
             let (ranges, checked, refills) = (Judged::default(), Ranges::default(), Vec::new());
             let spared = revision.permit.spared.upto(lane);
@@ -342,7 +344,7 @@ impl Sweeper {
         };
         for (region, Tally { held, used, blocks, archived, is_named_by_a_loss, .. }) in tallies {
             let (lane, Range { start, end }) = (region.lane, region.range());
-            let thinned = start..end.min(self.floor.upto(lane));
+            let compacted = start..end.min(self.floor.upto(lane));
             let is_named_anew = self.named_anew.contains(&region);
             let is_same = |settled: &Settled| settled.used.abs_diff(used) <= settled.used / CHANGE;
             let is_settled = self.settled.get(&region).is_some_and(is_same)
@@ -355,9 +357,9 @@ impl Sweeper {
                     self.settled.remove(&region);
                 }
                 let held =
-                    cx.disk().held.get(&lane).filter(|_| is_named_anew).map(|held| held.within(thinned));
+                    cx.disk().held.get(&lane).filter(|_| is_named_anew).map(|held| held.within(compacted));
                 let held: Vec<_> = held.into_iter().flatten().map(|range| (lane, range)).collect();
-                cx.disk_mut().thinning.unchecked.extend(held);
+                cx.disk_mut().compaction.unchecked.extend(held);
                 continue;
             };
             if permitted {
@@ -365,7 +367,7 @@ impl Sweeper {
             }
             let (unnamed, stretch) =
                 (lanes.entry(lane).or_insert_with(|| new(lane)), start..end.min(floor.upto(lane)));
-            let is_doubted = [&in_doubt, &cx.disk().thinning.gone]
+            let is_doubted = [&in_doubt, &cx.disk().compaction.gone]
                 .iter()
                 .any(|it| it.of(lane).bytes_within(stretch.clone()) > 0);
             if is_named_anew || is_doubted {
@@ -375,7 +377,7 @@ impl Sweeper {
             unnamed.archived.extend(archived);
         }
         // Above the floor a copy should have all of its data.
-        for (lane, range) in in_doubt.iter().chain(cx.disk().thinning.gone.iter()) {
+        for (lane, range) in in_doubt.iter().chain(cx.disk().compaction.gone.iter()) {
             if range.end > floor.upto(lane) {
                 lanes
                     .entry(lane)
@@ -389,8 +391,8 @@ impl Sweeper {
             refills.iter().for_each(|batch| self.unsettle(lane, batch.header.start..batch.header.end()));
             lanes.entry(lane).or_insert_with(|| new(lane)).refills = refills;
         }
-        // Copies that came after the question may have been thinned by a later floor.
-        let later = &cx.disk().thinning.unchecked;
+        // Copies that came after the question may have been compacted by a later floor.
+        let later = &cx.disk().compaction.unchecked;
         let mut checked = LaneRanges::default();
         for Unnamed { lane, checked: stretches, .. } in lanes.values_mut() {
             let held = cx.disk().held.get(lane).cloned().unwrap_or_default().without(later.of(*lane));
@@ -418,26 +420,26 @@ impl Sweeper {
             return;
         };
         let (may_free, lasts) = (cx.may_free(&revision), cx.now() + interval(cx) * 4);
-        cx.disk_mut().thinning.archive.note(history, may_free, lasts);
+        cx.disk_mut().compaction.archive.note(history, may_free, lasts);
         put_off.into_iter().for_each(|(lane, range)| self.unsettle(lane, range));
         let open = || lacking.iter().filter(|it| !refill::is_gone(cx, it));
-        let hollow: LaneRanges = open().map(|it| (it.lane, it.batches.clone())).collect();
+        let metadata_only: LaneRanges = open().map(|it| (it.lane, it.batches.clone())).collect();
         // Data that passes for lacked supersedes nothing, so the index would name older versions that are rightly freed.
         let bare: LaneRanges = open().flat_map(|it| it.bare.iter().map(|range| (it.lane, range))).collect();
-        let sought = if bare.iter().count() <= MOST_SOUGHT { bare } else { hollow.clone() };
+        let sought = if bare.iter().count() <= MOST_SOUGHT { bare } else { metadata_only.clone() };
         let absent: LaneRanges =
             lacking.iter().flat_map(|it| it.bytes.iter().map(|range| (it.lane, range))).collect();
         let sufficient = sufficient(cx, shown, &checked, &lacking);
-        let thinning = &mut cx.disk_mut().thinning;
-        thinning.sought = std::mem::take(&mut thinning.sought).without(&checked);
-        thinning.sought.extend(sought.iter());
-        thinning.hollow = hollow;
-        thinning.gone = std::mem::take(&mut thinning.gone).without(&checked.clone().without(&absent));
-        thinning.checking = std::mem::take(&mut thinning.checking).without(&checked);
-        thinning.excused = thinning.lacks().without(&thinning.lacks().without(&sufficient));
-        thinning.horizon = revision.retained.horizon.clone();
-        thinning.is_thinned |= total > 0;
-        if thinning.is_thinned {
+        let compaction = &mut cx.disk_mut().compaction;
+        compaction.sought = std::mem::take(&mut compaction.sought).without(&checked);
+        compaction.sought.extend(sought.iter());
+        compaction.metadata_only = metadata_only;
+        compaction.gone = std::mem::take(&mut compaction.gone).without(&checked.clone().without(&absent));
+        compaction.checking = std::mem::take(&mut compaction.checking).without(&checked);
+        compaction.excused = compaction.lacks().without(&compaction.lacks().without(&sufficient));
+        compaction.horizon = revision.retained.horizon.clone();
+        compaction.is_compacted |= total > 0;
+        if compaction.is_compacted {
             cx.save_pledge();
         }
         (self.floor, self.swept) = (revision.retained.floor.clone(), Some(revision));

@@ -1,7 +1,7 @@
 //! How a site that cannot know its own past learns it from another.
 //!
 //! Its nodes cannot tell a power cut from a restore. So it publishes nothing until another site has said what
-//! it knows this one to have published, and the cut has all of that. No passage of time stands in for either.
+//! it knows this one to have published, and the cut has all of that. No lapse of time stands in for either.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -68,7 +68,7 @@ fn has_reached(cx: &Context, cut: &Cut, goal: &Cut) -> bool {
 
 impl CatchUp {
     /// Decides whether the round of `quorum`, whose reports join to `cut`, may publish. That cut still lacks
-    /// `unrecovered` bytes of the forsaken ones.
+    /// `unrecovered` bytes of the superseded ones.
     pub fn is_sure(
         &mut self,
         cx: &mut Context,

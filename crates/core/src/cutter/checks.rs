@@ -1,7 +1,7 @@
 //! Which copies the cutter may count on to have the blocks that its cut's records name.
 //!
 //! A record whose claim allows the floor names nothing that has been freed. After any other has entered the cut,
-//! a thinned copy counts only once its holder has swept by a later revision. A new cutter cannot tell what earlier
+//! a compacted copy counts only once its holder has swept by a later revision. A new cutter cannot tell what earlier
 //! ones let in, so it starts that way too.
 
 use std::time::Duration;
@@ -12,7 +12,7 @@ use plait_protocol::wire::floor::Checked;
 use plait_protocol::wire::round::Presence;
 use plait_protocol::{Now, ms};
 
-use super::census::Census;
+use super::copy_map::CopyMap;
 use super::roster::Roster;
 use crate::state::context::Context;
 
@@ -74,7 +74,7 @@ impl Checks {
     }
 
     fn is_checked(&self, roster: &Roster, node: NodeId, since: Moment) -> bool {
-        roster.attendees[&node].report.as_ref().is_some_and(|report| match report.checked {
+        roster.participants[&node].report.as_ref().is_some_and(|report| match report.checked {
             Checked::No => false,
             Checked::Swept(revision) => revision > since,
             Checked::Whole(revision) => revision > since || !self.has_permitted,
@@ -88,7 +88,7 @@ impl Checks {
 
     /// Whether sweeps could add to what [`Self::copies`] gives.
     pub fn are_pending(&self, roster: &Roster, since: Moment) -> bool {
-        let is_clear = |node| roster.listing(node).is_some_and(|it| it.card.in_doubt.is_empty());
+        let is_clear = |node| roster.listing(node).is_some_and(|it| it.node_report.in_doubt.is_empty());
         roster.reports().any(|(node, _)| !(self.is_checked(roster, node, since) && is_clear(node)))
     }
 
@@ -99,34 +99,36 @@ impl Checks {
         since: Moment,
         wanted: Wanted,
         counted: impl Fn(NodeId) -> bool,
-    ) -> Census {
-        let mut census = Census::of(roster, |node| counted(node) && self.is_checked(roster, node, since));
-        census.narrow(|node, lane, held: &mut Ranges| {
-            let Some(card) = roster.listing(node).map(|it| &it.card) else { return };
+    ) -> CopyMap {
+        let mut copy_map = CopyMap::of(roster, |node| counted(node) && self.is_checked(roster, node, since));
+        copy_map.narrow(|node, lane, held: &mut Ranges| {
+            let Some(node_report) = roster.listing(node).map(|it| &it.node_report) else { return };
             let lacking = match wanted {
-                Wanted::Extant => card.in_doubt.of(lane).clone(),
+                Wanted::Extant => node_report.in_doubt.of(lane).clone(),
                 Wanted::ShownAfter(moment) if self.is_checked(roster, node, moment) => {
-                    card.lacks(lane).without(card.excused.of(lane))
+                    node_report.lacks(lane).without(node_report.excused.of(lane))
                 }
-                Wanted::All | Wanted::ShownAfter(_) => card.lacks(lane),
+                Wanted::All | Wanted::ShownAfter(_) => node_report.lacks(lane),
             };
             lacking.iter().for_each(|range| held.remove(range));
         });
-        census
+        copy_map
     }
 
     /// Whether the site may show records whose bytes only another site has. What its sessions write may depend on
     /// those, and so would not outlast that site.
-    pub fn has_hollow_copies(&self, cx: &Context, roster: &Roster) -> bool {
-        let cards = roster.attendees.keys().filter_map(|&node| Some(&roster.listing(node)?.card));
-        let mut hollow: LaneRanges = cards.flat_map(|it| it.in_doubt.iter().chain(it.gone.iter())).collect();
-        if hollow.is_empty() {
+    pub fn has_metadata_only_copies(&self, cx: &Context, roster: &Roster) -> bool {
+        let node_reports =
+            roster.participants.keys().filter_map(|&node| Some(&roster.listing(node)?.node_report));
+        let mut metadata_only: LaneRanges =
+            node_reports.flat_map(|it| it.in_doubt.iter().chain(it.gone.iter())).collect();
+        if metadata_only.is_empty() {
             return false;
         }
-        let present = roster.attendees.keys().filter(|&&node| roster.presence(node) != Presence::Gone);
+        let present = roster.participants.keys().filter(|&&node| roster.presence(node) != Presence::Gone);
         let copies = present.flat_map(|&node| roster.copies(node));
-        copies.for_each(|(lane, copy)| copy.iter().for_each(|range| hollow.remove(lane, range)));
-        cx.topology().lost.iter().for_each(|lost| hollow.remove(lost.lane, lost.range.clone()));
-        !hollow.is_empty()
+        copies.for_each(|(lane, copy)| copy.iter().for_each(|range| metadata_only.remove(lane, range)));
+        cx.topology().lost.iter().for_each(|lost| metadata_only.remove(lost.lane, lost.range.clone()));
+        !metadata_only.is_empty()
     }
 }

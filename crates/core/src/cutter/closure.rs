@@ -55,7 +55,7 @@ pub fn extend(
     base: &Cut,
     offers: &[(&Offer, Offset)],
     lost: &[Lost],
-    bar: &Cut,
+    prepared_floor: &Cut,
     is_barred: impl Fn(Position) -> bool,
 ) -> Cut {
     let mut cut = base.clone();
@@ -89,8 +89,8 @@ pub fn extend(
         }
     }
     for (lane, log, need) in cut_short {
-        // One that the bar has was published whole, and the site serves no reads until it shows what is left.
-        if bar.reach(lane, log) <= need.from || !cut.satisfies(&need.deps) {
+        // One that the prepared floor has was published whole, and the site serves no reads until it shows what is left.
+        if prepared_floor.reach(lane, log) <= need.from || !cut.satisfies(&need.deps) {
             stays_open(&mut cut, base, (lane, log, need));
         }
     }

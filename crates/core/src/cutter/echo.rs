@@ -13,8 +13,9 @@ const ANSWERS_IN: Duration = ms(100);
 /// For a poll that follows the one at `last`.
 pub fn echo(roster: &Roster, last: Now, now: Now) -> Echo {
     let since = last.min(now.saturating_sub(ANSWERS_IN));
-    let behind = roster.attendees.iter().filter(|&(&node, attendee)| {
-        roster.presence(node) == Presence::Up && attendee.report.as_ref().is_none_or(|it| it.polled < since)
+    let behind = roster.participants.iter().filter(|&(&node, participant)| {
+        roster.presence(node) == Presence::Up
+            && participant.report.as_ref().is_none_or(|it| it.polled < since)
     });
     Echo { sent: now, since, behind: behind.map(|(&node, _)| node).collect() }
 }

@@ -8,7 +8,7 @@ use plait_protocol::wire::round::Poll;
 use plait_protocol::{Now, ms};
 
 use super::Cutter;
-use super::rivalry::Rivalry;
+use super::split_brain::SplitBrain;
 use crate::round::relay::DIRECT_UP_TO;
 use crate::state::context::Context;
 
@@ -36,7 +36,7 @@ pub struct Election {
     humble_until: Now,
     /// How often polls have lately come from another node than the last, and when that was counted.
     unrest: (f64, Now),
-    rivalry: Rivalry,
+    split_brain: SplitBrain,
 }
 
 impl Election {
@@ -49,7 +49,7 @@ impl Election {
             dozed: Duration::ZERO,
             humble_until: now,
             unrest: (0.0, now),
-            rivalry: Rivalry::default(),
+            split_brain: SplitBrain::default(),
         }
     }
 
@@ -77,7 +77,7 @@ impl Election {
             (self.heard_quorate, self.last_quorate) = (cx.now(), Some(from));
         }
         self.note_doze(cx);
-        self.rivalry.polled(cx, from, poll);
+        self.split_brain.polled(cx, from, poll);
         let outranks = |mine: &Cutter| (poll.precedence, from) > (mine.precedence, cx.me());
         let gives_way = |mine: &mut Cutter| match (mine.is_quorate(), poll.quorate) {
             (true, theirs) => theirs && (outranks(mine) || cx.now() < self.humble_until),
@@ -96,14 +96,14 @@ impl Election {
         self.note_doze(cx);
         // Every round would wait for a cutter that is swamped. A small site has too few others to be sure of a better one.
         let is_swamped = cx.members().count() > DIRECT_UP_TO
-            && cx.directory().is_shunned(cx.me())
+            && cx.directory().is_avoided(cx.me())
             && cx.disk().delays.is_swamped();
         let may_resign = cx.disk().delays.typical() > RESIGNING.0 && self.unrest(cx.now()) < RESIGNING.1;
         if is_swamped && may_resign && cutter.take().is_some() {
             tracing::info!("no longer the cutter, since this node is swamped");
         }
         let is_served = cx.now() < self.heard_any.min(self.heard_quorate) + cx.pace().suspicion;
-        if cutter.is_some() || (is_served && !self.rivalry.is_seen()) {
+        if cutter.is_some() || (is_served && !self.split_brain.is_seen()) {
             return;
         }
         let goes_first =
@@ -127,7 +127,7 @@ impl Election {
             tracing::info!("now the cutter");
             *cutter = Some(Cutter::new(cx, self.last_cutter.filter(|_| silent), 0));
         } else if let Some(precedence) =
-            self.rivalry.step_in(cx.now(), (cx.pace().heartbeat * rank).mul_f64(stretch))
+            self.split_brain.step_in(cx.now(), (cx.pace().heartbeat * rank).mul_f64(stretch))
         {
             tracing::info!("now the cutter, in place of two that do not hear each other");
             *cutter = Some(Cutter::new(cx, None, precedence));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use plait_model::cut::Elsewhere;
 use plait_model::{Cut, LaneId, LogId, NodeId, Offset, Position, SiteId};
 use plait_protocol::wire::lasting::{Lasting, Past};
-use plait_protocol::wire::peer::Errand;
+use plait_protocol::wire::peer::CutterCall;
 use plait_protocol::{Now, ms};
 
 use super::sites::Sites;
@@ -17,8 +17,8 @@ use crate::state::pace::Every;
 /// Each save is one more sync at every node.
 const SAVE_EVERY: Duration = ms(250);
 const ANNOUNCE_EVERY: Duration = ms(1000);
-/// A site that asks the same for this long runs another wire version, and gets no errands.
-const ERRANDS_ARRIVE_IN: Duration = ms(2000);
+/// A site that asks the same for this long runs another wire version, and gets no cutter calls.
+const CUTTER_CALLS_ARRIVE_IN: Duration = ms(2000);
 
 pub struct Heard {
     all: Elsewhere,
@@ -101,11 +101,11 @@ impl Heard {
         if asked.0 != id {
             *asked = (id, cx.now());
         }
-        let (policy, is_foreign) = (cx.policy().clone(), cx.now() > asked.1 + ERRANDS_ARRIVE_IN);
+        let (policy, is_foreign) = (cx.policy().clone(), cx.now() > asked.1 + CUTTER_CALLS_ARRIVE_IN);
         if policy.unchecked.is_empty() && (policy.revocations.is_empty() || is_foreign) {
             cx.send_lasting(to, Lasting::Tell(id, past.into()));
         } else {
-            cx.send_errand(to, Errand::Tell(id, past.into(), policy));
+            cx.send_cutter_call(to, CutterCall::Tell(id, past.into(), policy));
         }
     }
 

@@ -37,7 +37,7 @@ struct Ask {
 
 impl Ask {
     fn counts(&self, roster: &Roster, node: NodeId) -> bool {
-        roster.presence(node) == Presence::Up && roster.attendees[&node].has_reported_after(self.round)
+        roster.presence(node) == Presence::Up && roster.participants[&node].has_reported_after(self.round)
     }
 }
 
@@ -72,8 +72,8 @@ impl Flushes {
         round: u64,
         cut: &Cut,
     ) -> bool {
-        // Below the bar, as a new site can be, it could show nothing if the other were lost.
-        if self.0.is_empty() || !cut.covers(&cx.floor().pledge.bar) {
+        // Below the prepared floor, as a new site can be, it could show nothing if the other were lost.
+        if self.0.is_empty() || !cut.covers(&cx.floor().pledge.prepared_floor) {
             return false;
         }
         let (mut verdicts, mut wants_round) = (BTreeMap::new(), false);
@@ -88,7 +88,7 @@ impl Flushes {
                 let copies = checks.copies(roster, since, wanted, |node| ask.counts(roster, node));
                 let holds = copies.holds(cx, cut, ask.losses as usize);
                 if holds || round <= ask.round {
-                } else if checks.has_hollow_copies(cx, roster) {
+                } else if checks.has_metadata_only_copies(cx, roster) {
                     checks.await_sweeps(cx.now(), covered);
                 } else if checks.are_pending(roster, since) {
                     checks.await_sweeps(cx.now(), since);

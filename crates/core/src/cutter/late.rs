@@ -8,7 +8,7 @@
 //! another session depends on it. At a site that goes on, such a session's writes came back with it, and wait with it.
 //!
 //! A site that was vouched for, and has since heard no other that is as old, cannot know the floor. There a record
-//! passes for late if it names bytes that no site is known to have, until the bar shows otherwise.
+//! passes for late if it names bytes that no site is known to have, until the prepared floor shows otherwise.
 //!
 //! A late record that no batch has cleared was never acknowledged, as when its node stood still or died before it had a
 //! second copy. If its bytes are nowhere and it has not been shown, it is given up, and nobody waits for it.
@@ -24,8 +24,8 @@ use plait_model::ranges::LaneRanges;
 use plait_model::{Cut, LaneId, LogId, Offset, Position};
 use plait_protocol::wire::round::{Need, NeedKind, Offer, Presence};
 
-use super::census::Census;
 use super::checks::{Checks, Moment, Wanted};
+use super::copy_map::CopyMap;
 use super::roster::Roster;
 use super::sites::Sites;
 use crate::state::context::Context;
@@ -44,7 +44,7 @@ pub struct Late {
 
 impl Late {
     /// Finds the needs among `offers` that `base` must not take yet. What some site `had_shown` is not held back.
-    /// Other sites may already have taken the bar that this one has `promised` for their floor.
+    /// Other sites may already have taken the prepared floor that this one has `promised` for their floor.
     pub fn review(
         &mut self,
         cx: &mut Context,
@@ -68,8 +68,8 @@ impl Late {
             let is_overtaken = borrowed.departs.is_some()
                 && may_be_uncleared
                 && promised.into_iter().chain([floor]).any(|floor| borrowed.is_passed_by(floor));
-            let may_be_freed = sites.is_bar_unknown(cx) && {
-                let whole = whole.get_or_init(|| Census::whole(roster, is_up));
+            let may_be_freed = sites.is_prepared_floor_unknown(cx) && {
+                let whole = whole.get_or_init(|| CopyMap::whole(roster, is_up));
                 let is_nowhere = |(lane, range): (_, Range<_>)| {
                     let offered = offers.iter().filter(|it| it.0.lane == lane).map(|it| it.1);
                     let lacking = whole.gaps(cx, lane, range, usize::MAX);
@@ -81,7 +81,8 @@ impl Late {
             };
             let is_timely = !borrowed.is_passed_by(floor)
                 && !may_be_freed
-                && (!before.contains_key(&position) || !borrowed.is_passed_by(&cx.floor().pledge.bar));
+                && (!before.contains_key(&position)
+                    || !borrowed.is_passed_by(&cx.floor().pledge.prepared_floor));
             if !is_overtaken && is_timely {
                 continue;
             }
@@ -177,9 +178,11 @@ fn was_read(offers: &[(&Offer, Offset)], chunk: Position, session: u16) -> bool 
 /// Whether every other site has sought some of these bytes in vain.
 fn is_gone_elsewhere(cx: &Context, ranges: &LaneRanges) -> bool {
     cx.other_sites().all(|site| {
-        let mut cards =
-            site.member_ids().filter_map(|node| Some(&cx.directory().listings().get(&node)?.card));
-        cards.any(|card| ranges.iter().any(|(lane, range)| card.gone.of(lane).bytes_within(range) > 0))
+        let mut node_reports =
+            site.member_ids().filter_map(|node| Some(&cx.directory().listings().get(&node)?.node_report));
+        node_reports.any(|node_report| {
+            ranges.iter().any(|(lane, range)| node_report.gone.of(lane).bytes_within(range) > 0)
+        })
     })
 }
 

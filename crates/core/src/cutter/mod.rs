@@ -1,35 +1,35 @@
 //! The cutter: whichever node of a site currently runs its rounds. It holds nothing that others lack.
 //!
-//! A round polls the nodes, joins the cuts that a majority has, extends the join by what keepers offer,
+//! A round polls the nodes, joins the cuts that a majority has, extends the join by what primaries offer,
 //! and publishes the result once a majority has it on disk.
 
 mod adoption;
 mod balance;
-mod brevity;
 mod catch_up;
-mod census;
 mod checks;
 mod closure;
+mod copy_map;
 mod echo;
 pub mod election;
 mod elsewhere;
 mod floor;
 mod flushes;
-mod forsaken;
 mod gate;
 mod late;
-mod outlook;
 mod quorum;
-mod rivalry;
+mod remote_cut;
 mod roster;
+mod round_limiter;
 mod schedule;
 mod sightings;
 mod sites;
+mod split_brain;
 mod status;
 mod status_calls;
 mod storing;
 mod stragglers;
 mod stranded;
+mod superseded;
 mod tickets;
 mod unchecked;
 
@@ -41,42 +41,42 @@ use plait_model::status::{FloorStatus, Status};
 use plait_model::{Cut, CutName, LaneId, NodeId, Position};
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::lasting::Lasting;
-use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::peer::{CutterCall, Message};
 use plait_protocol::wire::round::*;
 use plait_protocol::{Now, ms};
 
 use self::balance::Balancer;
-use self::brevity::Brevity;
 use self::catch_up::CatchUp;
 use self::checks::Checks;
 use self::echo::echo;
 use self::elsewhere::Heard;
 use self::floor::{Scene, Surveyor};
 use self::flushes::Flushes;
-use self::forsaken::Forsaken;
 use self::gate::Gate;
 use self::late::Late;
 use self::quorum::Quorum;
-use self::roster::{Attendee, Roster};
+use self::roster::{Participant, Roster};
+use self::round_limiter::RoundLimiter;
 use self::schedule::Schedule;
 use self::sightings::Sightings;
 use self::sites::Sites;
 use self::status_calls::StatusCalls;
 use self::storing::Storing;
 use self::stragglers::Stragglers;
+use self::superseded::Superseded;
 use self::tickets::Tickets;
 use crate::access::MOST_AHEAD;
-use crate::round::briefings::{self, Briefings};
+use crate::round::directory_requests::{self, DirectoryRequests};
 use crate::round::relay;
 use crate::state::context::Context;
 use crate::state::cuts::descends;
+use crate::state::link_sharing;
 use crate::state::pace::Every;
 use crate::state::pressure::Pressure;
-use crate::state::rationing;
 use crate::state::sets::Sets;
 
-/// How long the bar may take to follow another site's answer. One of another release never sends it.
-const BAR_COMES_IN: Duration = ms(2000);
+/// How long the prepared floor may take to follow another site's answer. One of another release never sends it.
+const PREPARED_FLOOR_COMES_IN: Duration = ms(2000);
 
 enum Phase {
     Idle,
@@ -105,7 +105,7 @@ pub struct Cutter {
     base: Arc<Cut>,
     /// It has only cuts from the disks of nodes that have not caught up.
     is_base_tentative: bool,
-    forsaken: Forsaken,
+    superseded: Superseded,
     /// A majority has reported to one of its rounds.
     has_had_quorum: bool,
     proposed: Option<(CutName, Arc<Cut>)>,
@@ -114,15 +114,15 @@ pub struct Cutter {
     tickets: Tickets,
     roster: Roster,
     announced_step: u64,
-    briefings: Briefings,
+    directory_requests: DirectoryRequests,
     gate: Gate,
-    brevity: Brevity,
+    round_limiter: RoundLimiter,
     sites: Sites,
     stragglers: Stragglers,
-    outlook: Option<Arc<Outlook>>,
+    remote_cut: Option<Arc<RemoteCut>>,
     surveyor: Surveyor,
     checks: Checks,
-    hollow: bool,
+    metadata_only: bool,
     late: Late,
     /// The ends of the needs that the last round held back for their credentials.
     barred: BTreeSet<Position>,
@@ -131,7 +131,7 @@ pub struct Cutter {
     status_calls: StatusCalls,
     repairs: Every,
     balancer: Balancer,
-    /// The cut of the last census: by now every report has caught up with it.
+    /// The cut of the last copy map: by now every report has caught up with it.
     settled: Arc<Cut>,
 }
 
@@ -154,7 +154,7 @@ impl Cutter {
             schedule: Schedule::default(),
             base: cx.cuts().known.clone(),
             is_base_tentative: !cx.cuts().has_any(),
-            forsaken: Forsaken::default(),
+            superseded: Superseded::default(),
             has_had_quorum: false,
             proposed: None,
             published: None,
@@ -162,16 +162,16 @@ impl Cutter {
             tickets: Tickets::default(),
             roster: Roster::new(cx, silent),
             announced_step: 0,
-            briefings: Briefings::default(),
+            directory_requests: DirectoryRequests::default(),
             gate: Gate::default(),
-            brevity: Brevity::new(cx.now()),
+            round_limiter: RoundLimiter::new(cx.now()),
             sites: Sites::new(cx),
             stragglers: Stragglers::default(),
-            outlook: None,
+            remote_cut: None,
             surveyor: Surveyor::new(cx),
             sightings: Sightings::new(cx),
             checks: Checks::new(cx),
-            hollow: true,
+            metadata_only: true,
             late: Late::default(),
             barred: BTreeSet::new(),
             stranded: BTreeSet::new(),
@@ -198,7 +198,7 @@ impl Cutter {
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: ToCutter) {
-        if !self.roster.attendees.contains_key(&from) {
+        if !self.roster.participants.contains_key(&from) {
             return;
         }
         let tell = |cx: &mut Context, message| cx.send(from, Message::ToVoter(message));
@@ -225,13 +225,23 @@ impl Cutter {
                     .iter()
                     .chain(self.proposed.iter().filter(|_| self.proposed != self.published))
                 {
-                    let bar = Some(cx.floor().pledge.bar.clone());
+                    let prepared_floor = Some(cx.floor().pledge.prepared_floor.clone());
                     let (change, elsewhere) = (cut.clone(), Some(self.heard.proposed.clone()));
-                    let (name, forsaken, hollow) = (*name, self.forsaken.cut(), self.hollow);
+                    let (name, superseded, metadata_only) =
+                        (*name, self.superseded.cut(), self.metadata_only);
                     let seen = Some(self.sightings.seen(&self.catch_up.goal));
                     tell(
                         cx,
-                        ToVoter::Propose { name, base: None, change, elsewhere, bar, forsaken, seen, hollow },
+                        ToVoter::Propose {
+                            name,
+                            base: None,
+                            change,
+                            elsewhere,
+                            prepared_floor,
+                            superseded,
+                            seen,
+                            metadata_only,
+                        },
                     );
                 }
                 if let Some((name, _)) = self.published {
@@ -244,7 +254,7 @@ impl Cutter {
                 revision.inspect(|&it| tell(cx, ToVoter::Revise { revision: it.clone(), kept: None }));
             }
             ToCutter::LacksDirectory { term, step } if term == self.round.term => {
-                self.briefings.ask(from, step)
+                self.directory_requests.ask(from, step)
             }
             ToCutter::LacksDirectory { .. } => {}
         }
@@ -253,12 +263,12 @@ impl Cutter {
 
     fn reported(&mut self, cx: &mut Context, from: NodeId, mut report: Box<Report>) {
         cx.share_topology(from, report.topology);
-        if let Some((bar, floor)) = report.pledged.take() {
-            cx.raise_bar(Some(bar));
+        if let Some((prepared_floor, floor)) = report.pledged.take() {
+            cx.raise_prepared_floor(Some(prepared_floor));
             self.surveyor.note_floor(&floor);
         }
         self.join_known(cx, &mut report);
-        if report.card.as_ref().is_some_and(|card| !card.in_doubt.is_empty()) {
+        if report.node_report.as_ref().is_some_and(|node_report| !node_report.in_doubt.is_empty()) {
             self.checks.want_a_revision();
         }
         report.elsewhere.take().inspect(|elsewhere| self.heard.join(elsewhere));
@@ -267,23 +277,23 @@ impl Cutter {
             cx.send(cx.me(), Message::Access(Box::new(Notice::Policy(policy))));
         }
         self.tickets.note(from, report.want);
-        let last = self.roster.attendees.get(&from).and_then(|attendee| attendee.report.as_ref());
+        let last = self.roster.participants.get(&from).and_then(|participant| participant.report.as_ref());
         if last.is_none_or(|last| last.round.round <= report.round.round) {
             self.roster.reported(cx.now(), from, report);
         }
     }
 
-    /// A node's offers leave out what its cut satisfies, so they are used only with that. A forsaken cut is left out.
+    /// A node's offers leave out what its cut satisfies, so they are used only with that. A superseded cut is left out.
     fn join_known(&mut self, cx: &mut Context, report: &mut Report) {
         let Some(known) = report.known.take() else { return };
         // Its node has yet to hear so.
-        let was_left_out = self.forsaken.covers(&known)
+        let was_left_out = self.superseded.covers(&known)
             && !self.base.covers(&known)
             && !known.terms.contains_key(&self.round.term);
-        if !report.counts && (was_left_out || self.forsaken.judge(cx, &known, &self.base)) {
+        if !report.counts && (was_left_out || self.superseded.judge(cx, &known, &self.base)) {
             return report.offers.clear();
         }
-        if self.is_base_tentative && self.forsaken.judge(cx, &self.base, &known) {
+        if self.is_base_tentative && self.superseded.judge(cx, &self.base, &known) {
             self.start_over();
         }
         if !self.base.covers(&known) {
@@ -298,43 +308,45 @@ impl Cutter {
         self.roster.drop_offers();
     }
 
-    /// Has the disks' cuts judged by what the site is known to have published, if they may be forsaken. Whether that
+    /// Has the disks' cuts judged by what the site is known to have published, if they may be superseded. Whether that
     /// waits for another site.
     fn awaits_judgement(&mut self, cx: &Context, quorum: &Quorum) -> bool {
         let is_open = self.is_base_tentative && self.catch_up.waiting.is_some();
-        if !is_open || !forsaken::is_suspect(cx, &self.roster, quorum, &self.base) {
+        if !is_open || !superseded::is_suspect(cx, &self.roster, quorum, &self.base) {
             return false;
         }
-        let is_told =
-            self.catch_up.told_at.is_some_and(|at| self.sites.has_told_bar || cx.now() > at + BAR_COMES_IN);
-        if is_told && self.forsaken.judge(cx, &self.base, &self.catch_up.published) {
+        let is_told = self
+            .catch_up
+            .told_at
+            .is_some_and(|at| self.sites.has_told_prepared_floor || cx.now() > at + PREPARED_FLOOR_COMES_IN);
+        if is_told && self.superseded.judge(cx, &self.base, &self.catch_up.published) {
             self.start_over();
         }
         !is_told
     }
 
-    pub fn errand(&mut self, cx: &mut Context, from: NodeId, errand: Errand) {
-        match errand {
-            Errand::Digest(digest) => {
+    pub fn cutter_call(&mut self, cx: &mut Context, from: NodeId, cutter_call: CutterCall) {
+        match cutter_call {
+            CutterCall::Digest(digest) => {
                 if digest.is_published {
                     self.heard.published(from.site, &digest.cut);
                 }
                 self.sites.digest(cx, &mut self.roster, self.round.term, from, *digest)
             }
-            Errand::Lasting(message) if from.site != cx.me().site => self.lasting(cx, from, message),
-            Errand::Tell(id, past, policy) if from.site != cx.me().site => {
+            CutterCall::Lasting(message) if from.site != cx.me().site => self.lasting(cx, from, message),
+            CutterCall::Tell(id, past, policy) if from.site != cx.me().site => {
                 self.catch_up.told(cx, from.site, id, *past, &policy);
                 self.wanted = true;
             }
-            Errand::Lasting(_) | Errand::Tell(..) => {}
-            Errand::Flush { id, position, losses, via } => {
+            CutterCall::Lasting(_) | CutterCall::Tell(..) => {}
+            CutterCall::Flush { id, position, losses, via } => {
                 self.flushes.ask(cx, self.round.round, (from, position, id), losses, via);
                 self.wanted |= self.base.contains(position);
                 cx.hasten(position.lane, position.end);
                 self.hasten(cx, position.lane, position.end);
             }
-            Errand::Floor(account) => self.surveyor.account(cx, from.site, *account),
-            Errand::Status(id) => {
+            CutterCall::Floor(account) => self.surveyor.account(cx, from.site, *account),
+            CutterCall::Status(id) => {
                 self.status_calls.add(cx.now(), self.round.round, from, id);
                 self.wanted = true;
             }
@@ -355,7 +367,9 @@ impl Cutter {
                 }
             }
             Lasting::Ask(_) => {}
-            Lasting::Tell(id, past) => self.errand(cx, from, Errand::Tell(id, past, Default::default())),
+            Lasting::Tell(id, past) => {
+                self.cutter_call(cx, from, CutterCall::Tell(id, past, Default::default()))
+            }
             Lasting::Published(cut) => self.heard.published(from.site, &cut),
         }
     }
@@ -440,19 +454,21 @@ impl Cutter {
             let settled = std::mem::replace(&mut self.settled, cut);
             // What a node held is unknown until it has reported to this cutter.
             // A draining node's copies do not count anyway.
-            let counted = |(&node, it): (&NodeId, &Attendee)| it.report.is_some() || !cx.is_active(node);
-            if self.roster.attendees.iter().all(counted) || cx.now() > self.since + cx.repair_after() {
-                census::order_repairs(cx, &self.roster, &settled, Presence::Down);
+            let counted = |(&node, it): (&NodeId, &Participant)| it.report.is_some() || !cx.is_active(node);
+            if self.roster.participants.iter().all(counted) || cx.now() > self.since + cx.repair_after() {
+                copy_map::order_repairs(cx, &self.roster, &settled, Presence::Down);
             }
             if self.flushes.lack_copies() && cx.now() > self.since + cx.pace().suspicion {
-                census::order_repairs(cx, &self.roster, &settled, Presence::Up);
+                copy_map::order_repairs(cx, &self.roster, &settled, Presence::Up);
             }
         }
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        while let Some((nodes, news)) = self.briefings.next(cx.now(), |step| self.roster.news(step, None)) {
-            briefings::send(cx, self.round.term, news, &nodes);
+        while let Some((nodes, news)) =
+            self.directory_requests.next(cx.now(), |step| self.roster.news(step, None))
+        {
+            directory_requests::send(cx, self.round.term, news, &nodes);
         }
         if matches!(self.phase, Phase::Polling) {
             self.try_to_cut(cx);
@@ -464,7 +480,7 @@ impl Cutter {
             } else if storing.has_failed(cx, self.failures) {
                 (self.failures, self.phase, self.wanted) = (self.failures + 1, Phase::Idle, true);
             } else {
-                storing.remind(cx, self.round, self.hollow);
+                storing.remind(cx, self.round, self.metadata_only);
             }
         }
         for (to, id) in self.status_calls.take_due(cx, &self.roster) {
@@ -486,14 +502,14 @@ impl Cutter {
     fn begin(&mut self, cx: &mut Context) {
         self.round.round += 1;
         self.tickets.begin_round();
-        self.brevity.begin(cx.now(), &self.base, self.status_calls.are_waiting());
+        self.round_limiter.begin(cx.now(), &self.base, self.status_calls.are_waiting());
         (self.phase, self.began, self.wanted) = (Phase::Polling, cx.now(), false);
         self.poll(cx);
     }
 
     fn spread(&self, cx: &mut Context, message: &ToVoter) {
         let members: Vec<_> =
-            self.roster.attendees.iter().map(|(&node, attendee)| (node, attendee.prompt)).collect();
+            self.roster.participants.iter().map(|(&node, participant)| (node, participant.prompt)).collect();
         relay::spread(cx, &members, message);
     }
 
@@ -502,7 +518,7 @@ impl Cutter {
         (self.polled, self.quorate) = (cx.now(), self.roster.reports().count() >= cx.majority());
         if self.polled > self.began && matches!(self.phase, Phase::Polling) {
             // The heads of groups may be what is failing.
-            self.roster.attendees.values_mut().for_each(|attendee| attendee.prompt = false);
+            self.roster.participants.values_mut().for_each(|participant| participant.prompt = false);
         }
         let announced = std::mem::replace(&mut self.announced_step, self.roster.step);
         let (waiting, admitting) = (self.catch_up.waiting.is_some(), self.tickets.are_admitting());
@@ -517,22 +533,25 @@ impl Cutter {
             echo,
             policy: (admitting || !cx.is_caught_up()).then_some(cx.policy_digest()),
             admitting,
-            busy: self.progressed && self.roster.attendees.len() > relay::DIRECT_UP_TO,
+            busy: self.progressed && self.roster.participants.len() > relay::DIRECT_UP_TO,
             published: self.published.as_ref().map(|&(name, _)| name),
             recalled_all: self.has_recalled_all(cx),
             clock: self.roster.clock(cx),
             topology: cx.topology_stamp(),
-            news: briefings::for_all(self.roster.news(announced, None)),
+            news: directory_requests::for_all(self.roster.news(announced, None)),
             contacts: self.sites.contacts(cx.now(), &self.roster),
-            rations: rationing::rations(cx, self.roster.reports().map(|(_, report)| &report.demands)),
+            bandwidth_shares: link_sharing::bandwidth_shares(
+                cx,
+                self.roster.reports().map(|(_, report)| &report.demands),
+            ),
             index_wait: Pressure::of_site(self.roster.reports().filter_map(|(_, report)| report.index_wait)),
             unindexed: self.gate.overdue(cx.now(), cx.pace().feed_patience()),
             stranded: self.stranded.iter().copied().filter(|it| it.0.author().site == cx.me().site).collect(),
-            is_brief: self.brevity.is_brief,
-            outlook: self.outlook.clone(),
+            is_brief: self.round_limiter.is_brief,
+            remote_cut: self.remote_cut.clone(),
             revision: self.surveyor.revision().map_or(0, |revision| revision.id),
             awaits_sweeps: self.checks.are_awaited(cx.now()),
-            hollow: self.hollow,
+            metadata_only: self.metadata_only,
         };
         self.wanted |= poll.busy;
         self.spread(cx, &ToVoter::Poll(Arc::new(poll)));
@@ -540,7 +559,7 @@ impl Cutter {
 
     fn has_recalled_all(&self, cx: &Context) -> bool {
         let recent = self.roster.reports().filter(|(_, report)| report.round.round + 2 >= self.round.round);
-        recent.count() == self.roster.attendees.len()
+        recent.count() == self.roster.participants.len()
             && self
                 .published
                 .as_ref()
@@ -549,28 +568,30 @@ impl Cutter {
 
     fn try_to_cut(&mut self, cx: &mut Context) {
         let round = self.round;
-        let has_reported = |attendee: &Attendee| attendee.report.as_ref().is_some_and(|it| it.round == round);
-        let prompt = self.roster.attendees.values().filter(|attendee| attendee.prompt);
-        let missing = prompt.clone().filter(|attendee| !has_reported(attendee)).count();
+        let has_reported =
+            |participant: &Participant| participant.report.as_ref().is_some_and(|it| it.round == round);
+        let prompt = self.roster.participants.values().filter(|participant| participant.prompt);
+        let missing = prompt.clone().filter(|participant| !has_reported(participant)).count();
         // At a large site some node is always late, and its lanes can go in the next round.
         let patience = if missing <= prompt.count() / 8 { cx.pace().round / 4 } else { cx.pace().round };
-        let latest = self.began + patience.min(ms(100)) + self.brevity.patience.min(cx.pace().suspicion / 2);
+        let latest =
+            self.began + patience.min(ms(100)) + self.round_limiter.patience.min(cx.pace().suspicion / 2);
         if missing > 0 && cx.now() < latest {
             return cx.wake_at(latest);
         }
         let Some(quorum) = Quorum::of(cx, &self.roster, round) else { return };
         let is_vouched = self.roster.reports_to(round).any(|(_, report)| report.is_vouched);
-        let unrecovered = self.forsaken.unrecovered(&self.roster, &self.base);
+        let unrecovered = self.superseded.unrecovered(&self.roster, &self.base);
         // A retired site may have shown this one's stranded logs, which are no reason to wait for ever.
         let reached = self.catch_up.waiting.map(|_| stranded::released(&self.base, &self.stranded));
         let reached = reached.as_ref().unwrap_or(&self.base);
         let is_sure = self.catch_up.is_sure(cx, &quorum, is_vouched, reached, unrecovered);
         (self.quorate, self.has_had_quorum) = (true, true);
-        for attendee in self.roster.attendees.values_mut() {
-            let late = attendee.report.as_ref().is_some_and(|it| it.round.round + 1 == round.round);
+        for participant in self.roster.participants.values_mut() {
+            let late = participant.report.as_ref().is_some_and(|it| it.round.round + 1 == round.round);
             // A node that only just missed the last round is waited for again now and then.
-            attendee.prompt =
-                has_reported(attendee) || (late && !attendee.prompt && round.round.is_multiple_of(8));
+            participant.prompt =
+                has_reported(participant) || (late && !participant.prompt && round.round.is_multiple_of(8));
         }
         if self.awaits_judgement(cx, &quorum) {
             self.phase = Phase::Idle;
@@ -578,11 +599,11 @@ impl Cutter {
         }
         self.is_base_tentative = false;
         self.extend(cx);
-        if !self.brevity.is_brief {
+        if !self.round_limiter.is_brief {
             self.stranded = stranded::find(cx, &self.roster, &self.sites, &self.base);
         }
         self.sites.recall(&mut self.base);
-        self.hollow = self.checks.has_hollow_copies(cx, &self.roster);
+        self.metadata_only = self.checks.has_metadata_only_copies(cx, &self.roster);
         self.wanted |=
             is_sure && self.flushes.judge(cx, &self.roster, &mut self.checks, round.round, &self.base);
         self.progressed = self.proposed.as_ref().is_none_or(|(_, cut)| *cut != self.base);
@@ -601,15 +622,27 @@ impl Cutter {
             Some((name, cut)) => (Some(name), Arc::new(self.base.change_from(&cut))),
             None => (None, self.base.clone()),
         };
-        let bar = Some(&cx.floor().pledge.bar)
-            .filter(|bar| base.is_none() || self.tickets.are_admitting() || !self.base.covers(bar))
+        let prepared_floor = Some(&cx.floor().pledge.prepared_floor)
+            .filter(|prepared_floor| {
+                base.is_none() || self.tickets.are_admitting() || !self.base.covers(prepared_floor)
+            })
             .cloned();
-        let (forsaken, hollow) = (self.forsaken.cut().filter(|_| base.is_none()), self.hollow);
+        let (superseded, metadata_only) =
+            (self.superseded.cut().filter(|_| base.is_none()), self.metadata_only);
         let seen =
             self.progressed.then(|| self.sightings.seen(&self.catch_up.goal)).filter(|it| !it.is_empty());
         self.spread(
             cx,
-            &ToVoter::Propose { name: round, base, change, elsewhere, bar, forsaken, seen, hollow },
+            &ToVoter::Propose {
+                name: round,
+                base,
+                change,
+                elsewhere,
+                prepared_floor,
+                superseded,
+                seen,
+                metadata_only,
+            },
         );
         self.phase = Phase::Storing(Storing::new(cx, quorum.voters));
     }
@@ -619,7 +652,7 @@ impl Cutter {
         let replicas = self.roster.reports().filter_map(|(node, it)| Some((node, it.indexed.as_deref()?)));
         let limits = self.gate.limits(Sets::at(cx), replicas);
         let indexed = |lane| limits.of(lane).max(self.base.upto(lane));
-        self.outlook = outlook::survey(cx, &self.roster, &self.sites, indexed);
+        self.remote_cut = remote_cut::survey(cx, &self.roster, &self.sites, indexed);
         let mut by_lane = BTreeMap::<LaneId, &Offer>::new();
         for offer in self.roster.reports().flat_map(|(_, report)| &report.offers) {
             let best = by_lane.entry(offer.lane).or_insert(offer);
@@ -632,9 +665,9 @@ impl Cutter {
         self.wanted |= limits.will_rise && self.gate.is_holding();
         let mut base = Cut::clone(&self.base);
         base.share_with(&cx.cuts().known);
-        let (bar, goal, is_waiting) =
-            (cx.floor().pledge.bar.clone(), &self.catch_up.goal, self.catch_up.waiting.is_some());
-        let had_shown = |position| bar.contains(position) || goal.contains(position);
+        let (prepared_floor, goal, is_waiting) =
+            (cx.floor().pledge.prepared_floor.clone(), &self.catch_up.goal, self.catch_up.waiting.is_some());
+        let had_shown = |position| prepared_floor.contains(position) || goal.contains(position);
         self.late.review(
             cx,
             (&self.roster, &self.sites, &mut self.checks),
@@ -652,11 +685,11 @@ impl Cutter {
             let is_shown_elsewhere = || cx.cuts().elsewhere.0.values().any(|cut| cut.contains(position));
             self.catch_up.lets_pass(cx, bearer, position)
                 || had_shown(position)
-                || self.forsaken.contains(position)
+                || self.superseded.contains(position)
                 || is_shown_elsewhere()
         });
         let is_barred = |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
-        let mut cut = closure::extend(&base, &offers, &cx.topology().lost, &bar, is_barred);
+        let mut cut = closure::extend(&base, &offers, &cx.topology().lost, &prepared_floor, is_barred);
         // What follows a declaration sorts after it, also if its time is another site's. No typo uses up the clock.
         let declared = cx.topology().lost.iter().map(|lost| lost.time).max().unwrap_or(0);
         cut.time = cut.time.max(declared.min(cx.wall().saturating_add(MOST_AHEAD)));

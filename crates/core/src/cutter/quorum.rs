@@ -38,7 +38,7 @@ impl Quorum {
         let (all, current) = (reports.clone().count(), reports.clone().filter(|(_, it)| it.counts).count());
         let is_current = meet_every_majority(cx, current);
         // A node that is only slow may spare the site from asking another.
-        let up = || roster.attendees.keys().filter(|&&node| roster.presence(node) == Presence::Up).count();
+        let up = || roster.participants.keys().filter(|&&node| roster.presence(node) == Presence::Up).count();
         if all < cx.majority() || (!is_current && all < up()) {
             return None;
         }

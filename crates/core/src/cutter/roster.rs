@@ -14,17 +14,17 @@ use crate::state::context::Context;
 /// A process that answers for this long after a restart shows that its node is in no crash loop.
 const STEADY_AFTER: Duration = Duration::from_secs(5);
 
-pub struct Attendee {
+pub struct Participant {
     pub heard: Now,
     /// When it was seen to restart, until that process has lasted.
     restarted: Option<Now>,
-    /// Its last report, without the cut and the card.
+    /// Its last report, without the cut and the node report.
     pub report: Option<Box<Report>>,
     /// It reported in time for the last round.
     pub prompt: bool,
 }
 
-impl Attendee {
+impl Participant {
     pub fn has_reported_after(&self, round: u64) -> bool {
         self.report.as_ref().is_some_and(|report| report.round.round > round)
     }
@@ -32,7 +32,7 @@ impl Attendee {
 
 pub struct Roster {
     /// The members of this site.
-    pub attendees: BTreeMap<NodeId, Attendee>,
+    pub participants: BTreeMap<NodeId, Participant>,
     /// The nodes of all sites, each with the step at which it last changed.
     listings: BTreeMap<NodeId, (u64, Listing)>,
     pub step: u64,
@@ -48,9 +48,10 @@ impl Roster {
         let listings =
             cx.directory().listings().iter().map(|(&node, listing)| (node, (1, listing.clone()))).collect();
         let mut roster =
-            Self { attendees: BTreeMap::new(), listings, step: 1, last_start: 1, last_silence: 0 };
+            Self { participants: BTreeMap::new(), listings, step: 1, last_start: 1, last_silence: 0 };
         roster.review(cx);
-        if let Some(node) = silent.filter(|&node| node != cx.me() && roster.attendees.contains_key(&node)) {
+        if let Some(node) = silent.filter(|&node| node != cx.me() && roster.participants.contains_key(&node))
+        {
             roster.set_presence(node, Presence::Down);
         }
         roster
@@ -67,7 +68,10 @@ impl Roster {
     pub fn list(&mut self, node: NodeId, listing: Listing) {
         if self.listing(node) != Some(&listing) {
             self.step += 1;
-            if self.listing(node).is_none_or(|old| old.card.incarnation != listing.card.incarnation) {
+            if self
+                .listing(node)
+                .is_none_or(|old| old.node_report.incarnation != listing.node_report.incarnation)
+            {
                 self.last_start = self.step;
             }
             if self.presence(node) == Presence::Up && listing.presence != Presence::Up {
@@ -109,8 +113,8 @@ impl Roster {
         }
     }
 
-    pub fn set_shunned(&mut self, node: NodeId, shunned: bool) {
-        self.amend(node, |listing| listing.shunned = shunned);
+    pub fn set_avoided(&mut self, node: NodeId, avoided: bool) {
+        self.amend(node, |listing| listing.avoided = avoided);
     }
 
     /// The listings that changed after step `since`, of one site or of all.
@@ -128,25 +132,27 @@ impl Roster {
 
     pub fn reported(&mut self, now: Now, node: NodeId, mut report: Box<Report>) {
         self.judge_steadiness(now, node, report.witness.incarnation);
-        match report.card.take() {
-            Some(card) => self.amend(node, |it| (it.card, it.presence) = (card, Presence::Up)),
+        match report.node_report.take() {
+            Some(node_report) => {
+                self.amend(node, |it| (it.node_report, it.presence) = (node_report, Presence::Up))
+            }
             None if self.presence(node) != Presence::Up => self.set_presence(node, Presence::Up),
             None => {}
         }
-        if let Some(attendee) = self.attendees.get_mut(&node) {
-            (attendee.heard, attendee.report) = (now, Some(report));
+        if let Some(participant) = self.participants.get_mut(&node) {
+            (participant.heard, participant.report) = (now, Some(report));
         }
     }
 
     /// Silence cannot reveal a crash loop, since each new process answers. Its short lives do.
     fn judge_steadiness(&mut self, now: Now, node: NodeId, incarnation: u64) {
-        let listed = self.listings.get(&node).map(|(_, it)| it).filter(|it| !it.card.lanes.is_empty());
-        let Some((listing, attendee)) = listed.zip(self.attendees.get_mut(&node)) else { return };
-        let unsteady = if listing.card.incarnation != incarnation {
-            attendee.restarted.replace(now).is_some()
+        let listed = self.listings.get(&node).map(|(_, it)| it).filter(|it| !it.node_report.lanes.is_empty());
+        let Some((listing, participant)) = listed.zip(self.participants.get_mut(&node)) else { return };
+        let unsteady = if listing.node_report.incarnation != incarnation {
+            participant.restarted.replace(now).is_some()
         } else {
-            attendee.restarted.take_if(|at| now > *at + STEADY_AFTER);
-            listing.unsteady && attendee.restarted.is_some()
+            participant.restarted.take_if(|at| now > *at + STEADY_AFTER);
+            listing.unsteady && participant.restarted.is_some()
         };
         if unsteady != listing.unsteady {
             self.amend(node, |listing| listing.unsteady = unsteady);
@@ -154,19 +160,20 @@ impl Roster {
     }
 
     pub fn drop_offers(&mut self) {
-        self.attendees.values_mut().flat_map(|it| &mut it.report).for_each(|report| report.offers.clear());
+        self.participants.values_mut().flat_map(|it| &mut it.report).for_each(|report| report.offers.clear());
     }
 
     /// The last report of each node that is up.
     pub fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> + Clone {
-        let up = self.attendees.iter().filter(|(node, _)| self.presence(**node) == Presence::Up);
-        up.filter_map(|(&node, attendee)| Some((node, attendee.report.as_deref()?)))
+        let up = self.participants.iter().filter(|(node, _)| self.presence(**node) == Presence::Up);
+        up.filter_map(|(&node, participant)| Some((node, participant.report.as_deref()?)))
     }
 
     /// Whether each node that is up has answered a poll which was sent after `time`.
     pub fn has_heard_all_since(&self, time: Now) -> bool {
-        self.attendees.iter().all(|(&node, attendee)| {
-            self.presence(node) != Presence::Up || attendee.report.as_ref().is_some_and(|it| it.polled > time)
+        self.participants.iter().all(|(&node, participant)| {
+            self.presence(node) != Presence::Up
+                || participant.report.as_ref().is_some_and(|it| it.polled > time)
         })
     }
 
@@ -176,56 +183,59 @@ impl Roster {
 
     /// Exactly what a node of this site held when it last reported.
     pub fn holdings(&self, node: NodeId) -> impl Iterator<Item = (LaneId, Ranges)> {
-        let report = self.attendees.get(&node).and_then(|attendee| attendee.report.as_deref());
-        let card = self.listing(node).map(|listing| &listing.card);
-        card.into_iter().flat_map(|card: &Arc<_>| &card.holdings).map(move |(&lane, ranges)| {
-            let tail = report
-                .and_then(|report| report.tails.iter().find(|tail| tail.0 == lane))
-                .map_or(0, |tail| tail.1);
-            (
-                lane,
-                ranges
-                    .iter()
-                    .map(|range| range.start..if range.end == OPEN { tail } else { range.end })
-                    .collect(),
-            )
-        })
+        let report = self.participants.get(&node).and_then(|participant| participant.report.as_deref());
+        let node_report = self.listing(node).map(|listing| &listing.node_report);
+        node_report.into_iter().flat_map(|node_report: &Arc<_>| &node_report.holdings).map(
+            move |(&lane, ranges)| {
+                let tail = report
+                    .and_then(|report| report.tails.iter().find(|tail| tail.0 == lane))
+                    .map_or(0, |tail| tail.1);
+                (
+                    lane,
+                    ranges
+                        .iter()
+                        .map(|range| range.start..if range.end == OPEN { tail } else { range.end })
+                        .collect(),
+                )
+            },
+        )
     }
 
     /// The part of its holdings in which it has every byte that records name. Only that is a copy of anything.
     pub fn copies(&self, node: NodeId) -> impl Iterator<Item = (LaneId, Ranges)> {
-        let card = self.listing(node).map(|listing| &listing.card);
-        self.holdings(node).filter_map(move |(lane, held)| Some((lane, held.without(&card?.lacks(lane)))))
+        let node_report = self.listing(node).map(|listing| &listing.node_report);
+        self.holdings(node)
+            .filter_map(move |(lane, held)| Some((lane, held.without(&node_report?.lacks(lane)))))
     }
 
     /// The median of the members' clocks, if most have told theirs.
     pub fn clock(&self, cx: &Context) -> Option<Time> {
-        let reading = |attendee: &Attendee| {
-            Some(later(attendee.report.as_ref()?.clock, cx.now().saturating_sub(attendee.heard)))
+        let reading = |participant: &Participant| {
+            Some(later(participant.report.as_ref()?.clock, cx.now().saturating_sub(participant.heard)))
         };
-        let mut clocks: Vec<_> = self.attendees.values().filter_map(reading).collect();
+        let mut clocks: Vec<_> = self.participants.values().filter_map(reading).collect();
         clocks.sort_unstable();
         // Of two, the earlier: a clock that is ahead would drag all later times with it.
         (clocks.len() >= cx.majority()).then(|| clocks[(clocks.len() - 1) / 2])
     }
 
     pub fn overslept(&mut self, by: Duration) {
-        self.attendees.values_mut().for_each(|attendee| attendee.heard += by);
+        self.participants.values_mut().for_each(|participant| participant.heard += by);
     }
 
     /// Follows the topology, and marks the nodes that have fallen silent.
     pub fn review(&mut self, cx: &Context) {
-        self.attendees.retain(|&node, _| cx.topology().member(node).is_some());
+        self.participants.retain(|&node, _| cx.topology().member(node).is_some());
         self.listings.retain(|&node, _| !cx.topology().is_removed(node));
         for node in cx.members() {
             let is_unsteady = self.listing(node).is_some_and(|listing| listing.unsteady);
-            let attendee = self.attendees.entry(node).or_insert(Attendee {
+            let participant = self.participants.entry(node).or_insert(Participant {
                 heard: cx.now(),
                 restarted: is_unsteady.then_some(cx.now()),
                 report: None,
                 prompt: false,
             });
-            let silence = cx.now().saturating_sub(attendee.heard);
+            let silence = cx.now().saturating_sub(participant.heard);
             match self.listing(node).map(|listing| listing.presence) {
                 None => self.set_presence(node, Presence::Up),
                 Some(Presence::Up) if silence > cx.pace().suspicion => {

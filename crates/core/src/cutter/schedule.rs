@@ -7,7 +7,7 @@ use plait_model::{Cut, LaneId, Offset};
 use crate::state::context::Context;
 use crate::state::pace::Pacer;
 
-/// The index may take a round or two longer than the keeper's word. A lane that takes more waits for something else.
+/// The index may take a round or two longer than the primary's word. A lane that takes more waits for something else.
 const MOST_ROUNDS: u8 = 4;
 
 #[derive(Default)]

@@ -8,13 +8,13 @@ use std::time::Duration;
 use plait_model::ranges::LaneRanges;
 use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, SiteId};
 use plait_protocol::wire::TopologyStamp;
-use plait_protocol::wire::peer::Errand;
+use plait_protocol::wire::peer::CutterCall;
 use plait_protocol::wire::round::{Contact, Digest, Listing, Precedence, Presence, RollCall};
 use plait_protocol::{Now, ms};
 
-use super::census;
+use super::copy_map;
 use super::roster::Roster;
-use crate::round::briefings::Underway;
+use crate::round::directory_requests::Underway;
 use crate::state::context::Context;
 use crate::state::cuts::descends;
 use crate::state::pace::Every;
@@ -83,10 +83,10 @@ impl OtherSite {
 pub struct Sites {
     since: Now,
     pub others: BTreeMap<SiteId, OtherSite>,
-    /// Another site has told this cutter its bar.
-    pub has_told_bar: bool,
-    /// A site that is as old as this one has told its bar, to this cutter or an earlier one.
-    knows_bar: bool,
+    /// Another site has told this cutter its prepared floor.
+    pub has_told_prepared_floor: bool,
+    /// A site that is as old as this one has told its prepared floor, to this cutter or an earlier one.
+    knows_prepared_floor: bool,
     sending: Every,
 }
 
@@ -96,12 +96,12 @@ impl Sites {
         let others = inherited.map(|(&site, contact)| {
             (site, OtherSite { cutter: Some(contact.cutter), ..OtherSite::default() })
         });
-        let knows_bar = cx.directory().contacts().keys().any(|&site| site <= cx.last_older_site());
+        let knows_prepared_floor = cx.directory().contacts().keys().any(|&site| site <= cx.last_older_site());
         Self {
             since: cx.now(),
             others: others.collect(),
-            has_told_bar: false,
-            knows_bar,
+            has_told_prepared_floor: false,
+            knows_prepared_floor,
             sending: Every::default(),
         }
     }
@@ -120,8 +120,8 @@ impl Sites {
 
     /// Whether the other sites may have freed anything, for all that this one has heard since it started. One that is
     /// retired may have too, and one that was added may know only what this site has told it.
-    pub fn is_bar_unknown(&self, cx: &Context) -> bool {
-        !self.knows_bar && cx.topology().sites.len() > 1
+    pub fn is_prepared_floor_unknown(&self, cx: &Context) -> bool {
+        !self.knows_prepared_floor && cx.topology().sites.len() > 1
     }
 
     /// Whether some part of `range` is at no other site, by their last word.
@@ -144,9 +144,10 @@ impl Sites {
 
     pub fn digest(&mut self, cx: &mut Context, roster: &mut Roster, term: u64, from: NodeId, digest: Digest) {
         cx.share_topology(from, digest.topology);
-        self.has_told_bar |= digest.bar.is_some();
-        self.knows_bar |= self.has_told_bar && digest.knows_bar && from.site <= cx.last_older_site();
-        cx.raise_bar(digest.bar.clone());
+        self.has_told_prepared_floor |= digest.prepared_floor.is_some();
+        self.knows_prepared_floor |=
+            self.has_told_prepared_floor && digest.knows_prepared_floor && from.site <= cx.last_older_site();
+        cx.raise_prepared_floor(digest.prepared_floor.clone());
         let other = self.others.entry(from.site).or_default();
         // A successor's first digest has all its listings, and it would send them again only after a while.
         let is_down =
@@ -233,7 +234,7 @@ impl Sites {
         self.note_progress(cut);
         let topology = cx.topology().clone();
         self.others.retain(|&site, _| topology.site(site).is_some_and(|site| !site.retired));
-        let mut lacks = census::lacks(cx, roster, cut);
+        let mut lacks = copy_map::lacks(cx, roster, cut);
         lacks.coarsen(MOST_LACKS);
         let (here, contacts) = (cx.me().site, self.contacts(cx.now(), roster));
         for site in topology.sites.iter().filter(|site| site.id != here) {
@@ -260,15 +261,15 @@ impl Sites {
                 complete: complete && lacks.is_empty(),
                 lacks: lacks.clone(),
                 forgotten: other.has_forgotten.then(|| other.covered.clone()),
-                bar: (news.since == 0).then(|| cx.floor().pledge.bar.clone()),
-                knows_bar: self.knows_bar || site.id <= cx.last_older_site(),
+                prepared_floor: (news.since == 0).then(|| cx.floor().pledge.prepared_floor.clone()),
+                knows_prepared_floor: self.knows_prepared_floor || site.id <= cx.last_older_site(),
                 news,
                 received: other.received,
                 roll_call: other.roll_call,
                 hears,
                 topology: cx.topology_stamp(),
             };
-            cx.send_abroad(to, contacts.get(&site.id).copied(), Errand::Digest(Box::new(digest)));
+            cx.send_abroad(to, contacts.get(&site.id).copied(), CutterCall::Digest(Box::new(digest)));
         }
     }
 }

@@ -10,7 +10,7 @@ use plait_model::{Cut, LaneId, LogId, NodeId, Offset, Position, Ranges, ShardId}
 use plait_protocol::wire::round::{Listing, Need, NeedKind, OPEN, Presence, Seal, Standing};
 
 use super::catch_up::CatchUp;
-use super::census::{self, Census};
+use super::copy_map::{self, CopyMap};
 use super::late::Late;
 use super::roster::Roster;
 use super::sites::{OtherSite, Sites};
@@ -26,7 +26,7 @@ pub fn lead(cut: &Cut, other: &Cut) -> u64 {
 
 /// How far the site's disks have each lane without a gap past the cut.
 pub fn written(roster: &Roster, cut: &Cut) -> BTreeMap<LaneId, Offset> {
-    written_by(roster, roster.attendees.keys().copied(), cut)
+    written_by(roster, roster.participants.keys().copied(), cut)
 }
 
 pub fn written_by(
@@ -44,7 +44,7 @@ pub fn written_by(
 /// The ends of what may have been acknowledged, and lies beyond a gap. That is missing data, and what follows shows
 /// once it is filled or declared lost.
 ///
-/// A crash can leave a gap too, but only before batches that were never sealed. So these count: what a keeper has
+/// A crash can leave a gap too, but only before batches that were never sealed. So these count: what a primary has
 /// sealed, a lane of the site's own in which a later batch says that the gap was sealed, and all of an orphan, which left
 /// its site only when sealed. Of batches that are too old to say, what two machines have counts.
 fn beyond_gaps(cx: &Context, roster: &Roster, written: &BTreeMap<LaneId, Offset>) -> Vec<(LaneId, Offset)> {
@@ -72,12 +72,12 @@ pub fn has_gap(cx: &Context, roster: &Roster, written: &BTreeMap<LaneId, Offset>
 }
 
 fn seal(roster: &Roster, node: NodeId, lane: LaneId) -> Option<Seal> {
-    roster.listing(node)?.card.seals.get(&lane).copied()
+    roster.listing(node)?.node_report.seals.get(&lane).copied()
 }
 
 /// The copies that end beyond a gap, and where.
 fn held_beyond(roster: &Roster, written: &BTreeMap<LaneId, Offset>) -> Vec<(NodeId, LaneId, Offset)> {
-    let held = roster.attendees.keys().flat_map(|&node| roster.holdings(node).map(move |it| (node, it)));
+    let held = roster.participants.keys().flat_map(|&node| roster.holdings(node).map(move |it| (node, it)));
     let held = held.map(|(node, (lane, ranges))| (node, lane, ranges.end()));
     held.filter(|&(_, lane, end)| end > written.get(&lane).copied().unwrap_or(0)).collect()
 }
@@ -99,7 +99,7 @@ pub fn is_complete(cx: &Context, roster: &Roster, cut: &Cut) -> bool {
 
 /// Whether each node of each site has said what it holds, or has had the time.
 fn has_looked(cx: &Context, sites: &Sites) -> bool {
-    let is_heard = |node| cx.directory().has_card(node) || !cx.directory().is_up(node);
+    let is_heard = |node| cx.directory().has_node_report(node) || !cx.directory().is_up(node);
     // The directory hears of a contact one poll after the cutter.
     let is_listed = |site: &Site| {
         let is_contact = cx.directory().contacts().get(&site.id).is_some_and(|contact| contact.reachable);
@@ -130,10 +130,11 @@ pub fn describe(
         });
     let unflushed_bytes = unflushed.sum();
     let level = |link: &LinkStatus| link.reachable && link.lag_bytes == 0 && link.lead_bytes == 0;
-    let hiding =
-        |site: &Site| site.hiding(|node| roster.listing(node).map_or(Testimony::Silent, Listing::testimony));
+    let hiding = |site: &Site| {
+        site.hiding(|node| roster.listing(node).map_or(WitnessState::Silent, Listing::witness_state))
+    };
     let (has_looked, unheard) = (has_looked(cx, sites), unheard::awaited(cx));
-    let shortages = Census::of_active(cx, roster, Presence::Up).shortages(cx, roster, cut);
+    let shortages = CopyMap::of_active(cx, roster, Presence::Up).shortages(cx, roster, cut);
     let shown = shown(cx, sites, &written, [&catch_up.goal, &catch_up.wanted]);
     let due = due(cx, roster, (&written, &shown), &waiting, &needs);
     let (mut missing, ended) = missing(cx, roster, sites, [&written, &shown, &due]);
@@ -143,7 +144,7 @@ pub fn describe(
     };
     let late = late.hopeless.iter().filter(|(log, _)| is_listed(log));
     let late: LaneRanges = late.flat_map(|(_, lacks)| lacks.iter()).collect();
-    missing.extend(listed(census::gone(cx, roster).without(&late).iter()));
+    missing.extend(listed(copy_map::gone(cx, roster).without(&late).iter()));
     let strays = held_beyond(roster, &written).into_iter().filter(|it| it.1.author().site == cx.me().site);
     let before_strays =
         strays.map(|(_, lane, end)| (lane, due.get(&lane).map_or(0, |&due| due.min(end))..end));
@@ -170,8 +171,8 @@ pub fn describe(
             && sites.others.values().all(|other| other.complete && other.cut.covers(cut))
             && is_complete(cx, roster, cut)
             && missing.is_empty()
-            && census::lacks(cx, roster, cut).is_empty()
-            && cut.covers(&cx.floor().pledge.bar)
+            && copy_map::lacks(cx, roster, cut).is_empty()
+            && cut.covers(&cx.floor().pledge.prepared_floor)
             && has_looked
             && unheard.is_empty()
             && cx.topology().sites.iter().all(|site| hiding(site).is_empty()),
@@ -200,16 +201,18 @@ pub fn describe(
 /// Whether the cut and its snapshots show none of the bytes that are gone, and no loss or late record names any. A site
 /// that is catching up seeks what the others have rightly freed, until its own floor has risen as far.
 fn lacks_only_the_dead(cx: &Context, roster: &Roster, late: &LaneRanges) -> bool {
-    let mut cards = roster.attendees.keys().filter_map(|&node| Some(&roster.listing(node)?.card));
+    let mut node_reports =
+        roster.participants.keys().filter_map(|&node| Some(&roster.listing(node)?.node_report));
     late.is_empty()
         && cx.topology().lost.is_empty()
-        && cards.all(|card| card.gone.clone().without(&card.excused).is_empty())
+        && node_reports.all(|node_report| node_report.gone.clone().without(&node_report.excused).is_empty())
 }
 
 /// All of them, and those that are declared lost.
 fn gone_bytes(cx: &Context, roster: &Roster) -> (u64, u64) {
-    let cards = roster.attendees.keys().filter_map(|&node| Some(&roster.listing(node)?.card));
-    let gone: LaneRanges = cards.flat_map(|card| card.gone.iter()).collect();
+    let node_reports =
+        roster.participants.keys().filter_map(|&node| Some(&roster.listing(node)?.node_report));
+    let gone: LaneRanges = node_reports.flat_map(|node_report| node_report.gone.iter()).collect();
     let lost: LaneRanges = cx.topology().lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect();
     let declared = lost.iter().map(|(lane, range)| gone.of(lane).bytes_within(range)).sum();
     (gone.iter().map(|(_, range)| range.end - range.start).sum(), declared)
@@ -217,19 +220,21 @@ fn gone_bytes(cx: &Context, roster: &Roster) -> (u64, u64) {
 
 fn nodes(cx: &Context, roster: &Roster) -> Vec<NodeStatus> {
     let describe = |(node, member): (_, &Member)| {
-        let card = roster.listing(node).map(|listing| listing.card.clone()).unwrap_or_default();
-        let report = roster.attendees.get(&node).and_then(|attendee| attendee.report.as_ref());
+        let node_report = roster.listing(node).map(|listing| listing.node_report.clone()).unwrap_or_default();
+        let report = roster.participants.get(&node).and_then(|participant| participant.report.as_ref());
         let space = report.map(|report| report.space).unwrap_or_default();
-        let shards =
-            |ready| card.replicas.iter().filter(|it| it.1 == ready).map(|it| it.0.to_string()).collect();
+        let shards = |ready| {
+            node_report.replicas.iter().filter(|it| it.1 == ready).map(|it| it.0.to_string()).collect()
+        };
         NodeStatus {
             name: cx.topology().node_name(node),
             address: member.address.clone(),
             state: member.state,
             up: report.is_some() && roster.presence(node) == Presence::Up,
-            in_doubt: (card.doubt.is_some() && !card.is_excused) || !card.has_votes,
+            in_doubt: (node_report.doubt.is_some() && !node_report.is_excused) || !node_report.has_votes,
             // Nodes go on refusing writes until the directory has told them of the room.
-            has_room: card.standing != Standing::Full && cx.directory().standing(node) != Standing::Full,
+            has_room: node_report.standing != Standing::Full
+                && cx.directory().standing(node) != Standing::Full,
             held_bytes: roster
                 .holdings(node)
                 .map(|(_, ranges)| ranges.bytes())
@@ -383,8 +388,8 @@ fn shown(cx: &Context, sites: &Sites, written: &Ends, goals: [&Cut; 2]) -> Ends 
     // The cutter forgets a retired site only with its next digests.
     let is_left = |site| !cx.topology().is_retired(site);
     let others = sites.others.iter().filter(|(site, _)| is_left(**site));
-    // The bar may come from a site that is gone, and reads wait for it.
-    let cuts = others.map(|(_, other)| &other.cut).chain([&cx.floor().pledge.bar]);
+    // The prepared floor may come from a site that is gone, and reads wait for it.
+    let cuts = others.map(|(_, other)| &other.cut).chain([&cx.floor().pledge.prepared_floor]);
     // A site that has forgotten what it published would wait for that at its next restart.
     let recalled = cx
         .cuts()
@@ -443,7 +448,8 @@ fn missing(
             unpublished.insert(lane, rest);
             continue;
         }
-        let held = roster.attendees.keys().flat_map(|&node| roster.holdings(node)).filter(|it| it.0 == lane);
+        let held =
+            roster.participants.keys().flat_map(|&node| roster.holdings(node)).filter(|it| it.0 == lane);
         let held: Ranges = held.flat_map(|(_, held)| held.within(rest.clone()).collect::<Vec<_>>()).collect();
         let missing = absent_rest(cx, sites, written, [(lane, rest)].into_iter().collect());
         ended.push(Ended { lane: lane.to_string(), missing, unindexed_bytes: held.bytes() });

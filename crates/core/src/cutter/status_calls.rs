@@ -27,10 +27,10 @@ impl StatusCalls {
     /// The calls that can be answered now.
     pub fn take_due(&mut self, cx: &Context, roster: &Roster) -> Vec<(NodeId, RequestId)> {
         let is_due = |_: &_, &mut (round, at): &mut (u64, Now)| {
-            roster.attendees.iter().all(|(&node, attendee)| {
+            roster.participants.iter().all(|(&node, participant)| {
                 // Without a majority no later round begins.
-                attendee.has_reported_after(round)
-                    || attendee.heard > at + cx.pace().heartbeat * 2
+                participant.has_reported_after(round)
+                    || participant.heard > at + cx.pace().heartbeat * 2
                     || roster.presence(node) != Presence::Up
             })
         };

@@ -42,7 +42,7 @@ impl Storing {
     }
 
     /// Proposes the cut again, as no change to itself, so that a lost message does not cost all of a long wait.
-    pub fn remind(&mut self, cx: &mut Context, name: CutName, hollow: bool) {
+    pub fn remind(&mut self, cx: &mut Context, name: CutName, metadata_only: bool) {
         if cx.now() > self.asked + cx.pace().suspicion / 2 {
             self.asked = cx.now();
             let (base, change) = (Some(name), Arc::default());
@@ -51,10 +51,10 @@ impl Storing {
                 base,
                 change,
                 elsewhere: None,
-                bar: None,
-                forsaken: None,
+                prepared_floor: None,
+                superseded: None,
                 seen: None,
-                hollow,
+                metadata_only,
             };
             self.voters.keys().for_each(|&voter| cx.send(voter, Message::ToVoter(again.clone())));
         }

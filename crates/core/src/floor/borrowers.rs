@@ -21,7 +21,7 @@ struct Group {
 #[derive(Default)]
 pub struct Borrowers {
     groups: VecDeque<Group>,
-    /// The end of the groups that a bar has passed.
+    /// The end of the groups that a prepared floor has passed.
     passed: Offset,
 }
 
@@ -30,7 +30,7 @@ impl Borrowers {
     pub fn note(&mut self, cx: &Context, mut claim: Claim, batch: Offset) {
         // An early view shows more than the cut that it claims, such as the late file of a rename that only this site
         // has indexed. Should that rename's site be retired, only this record tells the others to keep the bytes.
-        if cx.lookout().outlook.is_some() && claim.cut.is_some() {
+        if cx.early_demand().remote_cut.is_some() && claim.cut.is_some() {
             claim.cut = Some(Default::default());
         }
         let span = cx.survey_period().max(cx.floor().retention / 64);
@@ -41,7 +41,7 @@ impl Borrowers {
             }
             None => self.groups.push_back(Group { claim, since: cx.now(), last: batch, end: None }),
         }
-        // While the bar stands still, the oldest groups become one.
+        // While the prepared floor stands still, the oldest groups become one.
         if self.groups.len() > 256
             && let Some(oldest) = self.groups.pop_front()
         {
@@ -54,9 +54,9 @@ impl Borrowers {
         open.filter(|group| group.last < sealed).for_each(|group| group.end = Some(sealed));
     }
 
-    /// Where the records end that `bar` does not allow; `None` until they are sealed.
-    pub fn end(&mut self, bar: &Cut) -> Option<Offset> {
-        if let Some(last) = self.groups.iter().rposition(|group| !group.claim.allows(bar)) {
+    /// Where the records end that `prepared_floor` does not allow; `None` until they are sealed.
+    pub fn end(&mut self, prepared_floor: &Cut) -> Option<Offset> {
+        if let Some(last) = self.groups.iter().rposition(|group| !group.claim.allows(prepared_floor)) {
             self.passed = self.groups[last].end?;
             self.groups.drain(..=last);
         }

@@ -65,15 +65,15 @@ impl Leases {
             self.sessions.remove(&conn);
             return;
         }
-        // Lanes that the node does not know are beyond its wish anyway, and a client could invent any number.
+        // Lanes that the node does not know are beyond its proposed floor anyway, and a client could invent any number.
         let known = &cx.cuts().known.lanes;
         claim.staged = claim.staged.into_iter().take(known.len() + 64).collect();
         if let Some(cut) = claim.cut.as_mut().filter(|cut| cut.entries() > 2 * known.len() + 64) {
             Arc::make_mut(cut).meet(&cx.cuts().known);
         }
-        // The lanes that a session's cut leaves out are at the bar, and so is all that it has lost.
+        // The lanes that a session's cut leaves out are at the prepared floor, and so is all that it has lost.
         let abridged = claim.cut.iter_mut().filter(|cut| !holder.is_reader() || cut.retired != 0);
-        abridged.for_each(|cut| Arc::make_mut(cut).join(&cx.floor().pledge.bar));
+        abridged.for_each(|cut| Arc::make_mut(cut).join(&cx.floor().pledge.prepared_floor));
         // The session may be cut off just before its next renewal.
         let ends = cx.now() + cx.floor().renewal() + cx.floor().lease_term();
         let arrived = self.sessions.get(&conn).map_or(cx.now(), |lease| lease.arrived);
@@ -157,12 +157,12 @@ impl Leases {
         leased
     }
 
-    /// Lowers `wish` to what is leased, and names the last holder for whom it had to.
-    pub fn lower(&self, wish: &mut Arc<Cut>) -> Option<&str> {
+    /// Lowers `proposed_floor` to what is leased, and names the last holder for whom it had to.
+    pub fn lower(&self, proposed_floor: &mut Arc<Cut>) -> Option<&str> {
         let mut holder = None;
         for lease in self.sessions.values().chain(&self.reads) {
-            if !lease.holder.is_reader() && !lease.claim.allows(wish) {
-                lease.claim.lower(Arc::make_mut(wish));
+            if !lease.holder.is_reader() && !lease.claim.allows(proposed_floor) {
+                lease.claim.lower(Arc::make_mut(proposed_floor));
                 holder = Some(lease.holder.name.as_str());
             }
         }

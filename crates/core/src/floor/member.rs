@@ -1,4 +1,4 @@
-//! Every node's part: it stores the bar, says how far that could go, and takes in what the site retains.
+//! Every node's part: it stores the prepared floor, says how far that could go, and takes in what the site retains.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use plait_model::disk::JobId;
 use plait_model::status::{FloorHold, HoldCause};
 use plait_model::{Cut, LaneId, NodeId, Offset, Retained};
 use plait_protocol::Now;
-use plait_protocol::wire::floor::{Consent, Count, HistoryWish, Revision, Survey};
+use plait_protocol::wire::floor::{Consent, Count, HistoryProposedFloor, Revision, Survey};
 use plait_protocol::wire::round::{Poll, ToCutter};
 
 use super::leases::Leases;
@@ -92,8 +92,8 @@ impl Member {
     }
 
     pub fn surveyed(&mut self, cx: &mut Context, route: Route, survey: Arc<Survey>) {
-        cx.raise_bar(Some(survey.bar.clone()));
-        let window = |node| cx.directory().listings().get(&node)?.card.retention;
+        cx.raise_prepared_floor(Some(survey.prepared_floor.clone()));
+        let window = |node| cx.directory().listings().get(&node)?.node_report.retention;
         let windows: Vec<_> = cx.members().map(|node| (node, window(node))).collect();
         cx.floor_mut().windows.review(windows.into_iter());
         if std::mem::replace(&mut self.removed, removed_nodes(cx)) < self.removed {
@@ -111,7 +111,7 @@ impl Member {
         self.open = Some((route, survey, since.unwrap_or(cx.now())));
     }
 
-    /// `ends` says where the records of the node's own lanes end that a bar does not allow.
+    /// `ends` says where the records of the node's own lanes end that a prepared floor does not allow.
     pub fn tick(
         &mut self,
         cx: &mut Context,
@@ -127,7 +127,7 @@ impl Member {
         // The cutter counts what the disk holds of other nodes' lanes, so nothing older may be on its way there.
         let is_settled = cx.is_caught_up() && cx.floor().is_saved() && !cx.disk().has_writes_from(since);
         let (ends, is_late) =
-            (is_settled.then(|| ends(&survey.bar)).flatten(), std::mem::take(&mut self.is_late));
+            (is_settled.then(|| ends(&survey.prepared_floor)).flatten(), std::mem::take(&mut self.is_late));
         if ends.is_none() && !is_late {
             return;
         }
@@ -137,12 +137,13 @@ impl Member {
             topology: cx.topology_stamp(),
             ends,
             short: self.short_of(cx, leases, (route.cutter, &survey), ends.is_some()),
-            bar: Some(cx.floor().pledge.bar.clone()).filter(|own| !survey.bar.covers(own)),
+            prepared_floor: Some(cx.floor().pledge.prepared_floor.clone())
+                .filter(|own| !survey.prepared_floor.covers(own)),
             count: self.count.clone(),
-            history: HistoryWish {
+            history: HistoryProposedFloor {
                 length: cx.floor().history,
-                bytes: cx.disk().thinning.archive.bytes(),
-                reach: cx.disk().thinning.archive.reach(cx.disk().space(), cx.disk().is_full()),
+                bytes: cx.disk().compaction.archive.bytes(),
+                reach: cx.disk().compaction.archive.reach(cx.disk().space(), cx.disk().is_full()),
                 leased: leases.of_readers(&survey.goal),
             },
         };
@@ -168,11 +169,11 @@ impl Member {
                 FloorHold { by: cx.topology().node_name(rival), cause: HoldCause::Silent },
             ));
         }
-        let (mut wish, mut cause, nothing) = (survey.goal.clone(), None, Arc::<Cut>::default());
+        let (mut proposed_floor, mut cause, nothing) = (survey.goal.clone(), None, Arc::<Cut>::default());
         let mut lower_to = |cut: Option<&Arc<Cut>>, why| {
             let cut = cut.unwrap_or(&nothing);
-            if consents && !cut.covers(&wish) {
-                Arc::make_mut(&mut wish).meet(cut);
+            if consents && !cut.covers(&proposed_floor) {
+                Arc::make_mut(&mut proposed_floor).meet(cut);
                 cause.get_or_insert(why);
             }
         };
@@ -184,9 +185,9 @@ impl Member {
         if longest.length > survey.retention {
             lower_to(longest.goal(cx.now()), HoldCause::LongerWindow);
         }
-        let leased = leases.lower(&mut wish).map(|holder| HoldCause::Lease(holder.into()));
+        let leased = leases.lower(&mut proposed_floor).map(|holder| HoldCause::Lease(holder.into()));
         let cause = leased.or(cause)?;
         let by = owner.filter(|_| cause == HoldCause::LongerWindow).unwrap_or(cx.me());
-        Some((wish, FloorHold { by: cx.topology().node_name(by), cause }))
+        Some((proposed_floor, FloorHold { by: cx.topology().node_name(by), cause }))
     }
 }

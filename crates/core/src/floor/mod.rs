@@ -1,9 +1,9 @@
 //! The floor: how the sites come to agree that some data will never be needed again.
 //!
-//! 1. Each node *wishes* for its site's cut of a retention window ago, lowered to what sessions lease.
-//! 2. The *bar* rises to the meet of all wishes. A node that hears of it acknowledges no rename, snapshot or
+//! 1. Each node *proposes* as the floor its site's cut of a retention window ago, lowered to what sessions lease.
+//! 2. The *prepared floor* rises to the meet of all proposed floors. A node that hears of it acknowledges no rename, snapshot or
 //!    commit of staged data whose claim it does not allow.
-//! 3. Once its nodes have consented to a bar, a site *promises* it, and says where the records end that they took
+//! 3. Once its nodes have consented to a prepared floor, a site *promises* it, and says where the records end that they took
 //!    before. One machine may be silent, since every acknowledged record is on two. The other may have got an
 //!    older disk if it has restarted, so all data from before that is then *spared*.
 //! 4. The *floor* is the meet of all promises. Once every site has those ends, each cutter makes a *revision* of

@@ -6,9 +6,9 @@ use std::ops::RangeInclusive;
 use plait_model::{NodeId, View};
 use plait_protocol::Now;
 use plait_protocol::wire::client::{Basis, Response, Value};
-use plait_protocol::wire::roundup;
+use plait_protocol::wire::read_barrier;
 
-use crate::lane::roundup::{GIVE_UP_AFTER, Roundup};
+use crate::lane::read_barrier::{GIVE_UP_AFTER, ReadBarrier};
 use crate::round::voter::Voter;
 use crate::state::caller::{self, Caller};
 use crate::state::context::Context;
@@ -18,15 +18,15 @@ use crate::state::io::ConnId;
 const MOST_EACH: usize = 64;
 
 #[derive(Default)]
-pub struct Gatherings(BTreeMap<Caller, (Basis, Roundup, Now)>);
+pub struct Gatherings(BTreeMap<Caller, (Basis, ReadBarrier, Now)>);
 
 impl Gatherings {
     pub fn is_congested(&self, conn: ConnId) -> bool {
         self.0.range(caller::all_on(conn)).nth(MOST_EACH - 1).is_some()
     }
 
-    pub fn begin(&mut self, cx: &Context, caller: Caller, basis: Basis, roundup: Roundup) {
-        self.0.insert(caller, (basis, roundup, cx.now()));
+    pub fn begin(&mut self, cx: &Context, caller: Caller, basis: Basis, read_barrier: ReadBarrier) {
+        self.0.insert(caller, (basis, read_barrier, cx.now()));
     }
 
     /// Each call's connection and basis, and when it began.
@@ -38,22 +38,22 @@ impl Gatherings {
         self.0.extract_if(callers, |_, _| true).for_each(drop);
     }
 
-    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
-        self.0.values_mut().for_each(|(_, roundup, _)| roundup.receive(cx, from, message));
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &read_barrier::ReadBarrier) {
+        self.0.values_mut().for_each(|(_, read_barrier, _)| read_barrier.receive(cx, from, message));
     }
 
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) {
-        self.0.retain(|&caller, (basis, roundup, since)| {
-            let response = roundup.advance(cx, voter).then(|| cx.cuts().respond(basis, Value::Nothing));
+        self.0.retain(|&caller, (basis, read_barrier, since)| {
+            let response = read_barrier.advance(cx, voter).then(|| cx.cuts().respond(basis, Value::Nothing));
             let result = match response.flatten() {
                 Some(response) => {
                     let view = cx.cuts().published.as_ref().map(|(_, cut)| View::from(cut.clone()));
                     Ok(Response { view, ..response })
                 }
-                None if let Some(error) = roundup.impasse(cx, voter) => Err(error),
+                None if let Some(error) = read_barrier.witness_wait(cx, voter) => Err(error),
                 None if cx.now() < *since + GIVE_UP_AFTER => return true,
                 None if voter.is_stale(cx) => Err(voter.holdup(cx)),
-                None => match roundup.holdup(cx) {
+                None => match read_barrier.holdup(cx) {
                     Some(error) => Err(error),
                     None => return true,
                 },

@@ -1,9 +1,9 @@
 //! A node as the home of sessions: it writes their logs, and answers their reads at published cuts.
 
 mod admin;
-mod bereaved;
 mod clock;
 mod gathering;
+mod lost_sessions;
 mod newcomers;
 mod opening;
 mod read;
@@ -20,25 +20,25 @@ use plait_protocol::wire::client::{At, Basis, Call, Hello, Op, Read, Reply, Requ
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::round::Ticket;
 
-use self::admin::errands::Errands;
+use self::admin::cutter_calls::CutterCalls;
+use self::admin::inventories::{self, Inventories};
 use self::admin::proxies::Proxies;
-use self::admin::stocktaking::{self, Stocktaking};
 use self::admin::survey::Surveyor;
-use self::bereaved::Bereaved;
 pub use self::clock::tell_time;
 use self::gathering::Gatherings;
+use self::lost_sessions::LostSessions;
 use self::newcomers::Newcomers;
 use self::opening::Openings;
+pub use self::read::fast_path::{FastPath, Local, Passed, Taken, Unfinished};
 use self::read::reading::Reading;
 pub use self::read::reading::cost_of_sending;
 use self::read::reads::Reads;
-pub use self::read::shortcut::{Local, Passed, Shortcut, Taken, Unfinished};
 use self::referrals::Referrals;
 use self::write::writes::Writes;
 use crate::floor::{Holder, Leases};
 use crate::lane::doubt::{self, Doubts};
-use crate::lane::keeper::Keepers;
-use crate::lane::roundup::Roundup;
+use crate::lane::primary::Primaries;
+use crate::lane::read_barrier::ReadBarrier;
 use crate::locks::{Locks, Turn};
 use crate::round::voter::Voter;
 use crate::state::caller::{self, Caller};
@@ -61,37 +61,37 @@ pub struct Home {
     pub leases: Leases,
     pub writes: Writes,
     pub reads: Reads,
-    errands: Errands,
+    cutter_calls: CutterCalls,
     gatherings: Gatherings,
     pub doubts: Doubts,
-    stocktaking: Stocktaking,
+    inventories: Inventories,
     pub surveyor: Surveyor,
     proxies: Proxies,
     pub locks: Locks,
-    bereaved: Bereaved,
+    lost_sessions: LostSessions,
     referrals: Referrals,
     /// How many lost ranges the sessions have been told of.
     losses: usize,
 }
 
 impl Home {
-    pub fn new(cx: &mut Context, keepers: &mut Keepers) -> Self {
-        let (clients, openings, reads, errands, bereaved) = Default::default();
+    pub fn new(cx: &mut Context, primaries: &mut Primaries) -> Self {
+        let (clients, openings, reads, cutter_calls, lost_sessions) = Default::default();
         Self {
             clients,
             openings,
             newcomers: Newcomers::new(cx),
             leases: Leases::default(),
-            writes: Writes::new(cx, keepers),
+            writes: Writes::new(cx, primaries),
             reads,
-            errands,
+            cutter_calls,
             gatherings: Gatherings::default(),
             doubts: Doubts::new(cx),
-            stocktaking: Stocktaking::default(),
+            inventories: Inventories::default(),
             surveyor: Surveyor::default(),
             proxies: Proxies::default(),
             locks: Locks::new(cx),
-            bereaved,
+            lost_sessions,
             referrals: Referrals::default(),
             losses: cx.topology().lost.len(),
         }
@@ -104,10 +104,10 @@ impl Home {
     pub fn is_congested(&self, conn: ConnId) -> bool {
         self.writes.is_congested(conn)
             || self.reads.is_congested(conn)
-            || self.errands.is_congested(conn)
+            || self.cutter_calls.is_congested(conn)
             || self.gatherings.is_congested(conn)
             || self.locks.is_congested(conn)
-            || self.bereaved.detains(conn)
+            || self.lost_sessions.detains(conn)
     }
 
     pub fn container(&self, conn: ConnId) -> Option<&Container> {
@@ -116,7 +116,7 @@ impl Home {
 
     pub fn take_over(&mut self, cx: &mut Context, voter: &Voter, read: Unfinished) {
         let Unfinished { mut reading, mut step, .. } = read;
-        // The shortcut's cut may be below the floor, where no replica answers.
+        // The fast path's cut may be below the floor, where no replica answers.
         if reading.expiry(cx).is_some() {
             (reading.frame, step) = (None, None);
         }
@@ -137,7 +137,7 @@ impl Home {
         self.referrals.forget(conn);
         self.writes.forget(conn);
         self.locks.forget(conn);
-        self.bereaved.forget(conn);
+        self.lost_sessions.forget(conn);
         self.leases.orphan(conn);
         self.cancel(caller::all_on(conn));
     }
@@ -147,8 +147,8 @@ impl Home {
         self.locks.cancel(callers.clone());
         self.gatherings.cancel(callers.clone());
         self.proxies.cancel(callers.clone());
-        self.stocktaking.cancel(callers.clone());
-        self.errands.cancel(callers);
+        self.inventories.cancel(callers.clone());
+        self.cutter_calls.cancel(callers);
     }
 
     pub fn request(&mut self, cx: &mut Context, voter: &mut Voter, conn: ConnId, request: Request) {
@@ -187,7 +187,7 @@ impl Home {
     fn submit(&mut self, cx: &mut Context, conn: ConnId, turn: Turn) {
         let Some(Client { principal, session: Some(holder), .. }) = self.clients.get(&conn) else { return };
         self.writes.open_log(conn, holder.0, &holder.1, principal);
-        let turn = self.bereaved.pass(cx, conn, turn);
+        let turn = self.lost_sessions.pass(cx, conn, turn);
         if let Some(turn) = turn.and_then(|turn| self.locks.pass(cx, conn, holder, turn)) {
             self.take_turn(cx, conn, turn);
         }
@@ -202,10 +202,10 @@ impl Home {
     }
 
     fn call(&mut self, cx: &mut Context, voter: &mut Voter, caller: Caller, basis: Basis, mut call: Call) {
-        if let Err(error) = self.reads.abridger.restore(cx, &mut call) {
+        if let Err(error) = self.reads.cut_trimmer.restore(cx, &mut call) {
             return match cx.is_caught_up() {
                 true => cx.finish(caller, Err(error)),
-                false => self.errands.refuse_later(cx, caller, error),
+                false => self.cutter_calls.refuse_later(cx, caller, error),
             };
         }
         let Some(Client { principal, session: Some((session, container)), ticket }) =
@@ -224,21 +224,23 @@ impl Home {
                     (At::Latest, Read::Nothing) => Some(voter.draw_ticket(cx)),
                     _ => basis.fresh.then(|| *ticket.get_or_insert_with(|| voter.draw_ticket(cx))),
                 };
-                // The bar may pass a reader's views, and then cannot make them whole again.
+                // The prepared floor may pass a reader's views, and then cannot make them whole again.
                 let whole = basis.whole || principal.credential.terms.right(container) == Some(Right::Read);
                 let basis = Basis { whole, ..basis };
                 let mut reading = Reading::new(caller, container.clone(), basis, ticket, at, read, cx.now());
                 if let Some(early) = early {
-                    cx.want_outlook(caller.0, &early.cut);
+                    cx.want_remote_cut(caller.0, &early.cut);
                     reading.make_early(early);
                 }
                 self.reads.begin(cx, voter, reading.into());
             }
-            Call::Flush { position, losses } => self.errands.flush(cx, caller, basis.marks, position, losses),
+            Call::Flush { position, losses } => {
+                self.cutter_calls.flush(cx, caller, basis.marks, position, losses)
+            }
             Call::Gather | Call::GatherUnheld => {
-                let mut roundup = Roundup::new(cx, Some(container.clone()));
-                roundup.awaits_held = matches!(call, Call::Gather);
-                self.gatherings.begin(cx, caller, basis, roundup)
+                let mut read_barrier = ReadBarrier::new(cx, Some(container.clone()));
+                read_barrier.awaits_held = matches!(call, Call::Gather);
+                self.gatherings.begin(cx, caller, basis, read_barrier)
             }
             Call::Lock(call) => {
                 self.locks.call(cx, voter, &(*session, container.clone()), caller, basis, call)
@@ -249,16 +251,16 @@ impl Home {
             Call::Time { is_first } => self.openings.ask_time(cx, voter, caller, is_first),
             Call::Vouch(_) => {
                 doubt::vouch(cx);
-                self.errands.vouch(cx, voter, caller)
+                self.cutter_calls.vouch(cx, voter, caller)
             }
             Call::VouchFor(site, _) => self.proxies.begin(cx, caller, site),
-            Call::Inventory { site, survey } => self.stocktaking.begin(cx, caller, site, survey),
-            Call::Status => self.errands.status(cx, voter, caller, cx.me().site),
-            Call::StatusOf(site) => self.errands.status(cx, voter, caller, site),
-            Call::Topology => self.errands.topology(cx, voter, caller),
+            Call::Inventory { site, survey } => self.inventories.begin(cx, caller, site, survey),
+            Call::Status => self.cutter_calls.status(cx, voter, caller, cx.me().site),
+            Call::StatusOf(site) => self.cutter_calls.status(cx, voter, caller, site),
+            Call::Topology => self.cutter_calls.topology(cx, voter, caller),
             // The guard answers these.
-            Call::Policy | Call::Amend(_) | Call::Canvass { .. } | Call::Usage => {}
-            Call::Reconfigure(topology) => self.errands.reconfigure(cx, caller, principal, topology),
+            Call::Policy | Call::Amend(_) | Call::PolicySync { .. } | Call::Usage => {}
+            Call::Reconfigure(topology) => self.cutter_calls.reconfigure(cx, caller, principal, topology),
         }
     }
 
@@ -266,7 +268,7 @@ impl Home {
     pub fn count(
         &mut self,
         cx: &mut Context,
-        keepers: &Keepers,
+        primaries: &Primaries,
         to: NodeId,
         id: u64,
         with_cut: bool,
@@ -275,7 +277,7 @@ impl Home {
         if let Some(containers) =
             survey.map_or(Some(Default::default()), |start| self.surveyor.ask(cx, start))
         {
-            stocktaking::answer(cx, &self.writes, keepers, to, id, with_cut, containers);
+            inventories::answer(cx, &self.writes, primaries, to, id, with_cut, containers);
         }
     }
 
@@ -284,38 +286,38 @@ impl Home {
         match message {
             Message::Answered { id, answers } => self.reads.answered(cx, from, id, answers),
             Message::Fetched { id, blocks } => self.reads.fetched(cx, from, id, blocks),
-            Message::Flushed(id) => self.errands.flushed(cx, from.site, id),
-            Message::Roundup(answer) => {
+            Message::Flushed(id) => self.cutter_calls.flushed(cx, from.site, id),
+            Message::ReadBarrier(answer) => {
                 self.doubts.receive(cx, from, &answer);
                 self.writes.receive(cx, from, &answer);
                 self.proxies.receive(cx, from, &answer);
-                self.stocktaking.receive(from, &answer);
+                self.inventories.receive(from, &answer);
                 self.gatherings.receive(cx, from, &answer);
                 self.locks.rounded_up(cx, from, &answer);
             }
             Message::Locks(message) => self.locks.receive(cx, from, message),
-            Message::Status(id, status) => self.errands.got_status(cx, id, &status),
+            Message::Status(id, status) => self.cutter_calls.got_status(cx, id, &status),
             Message::Time { id, time } => self.openings.clock.heard(cx, from, id, time),
             _ => {}
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter, keepers: &mut Keepers) {
+    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter, primaries: &mut Primaries) {
         self.openings.advance(cx, voter);
         for (conn, turn) in self.locks.advance(cx, voter) {
             self.take_turn(cx, conn, turn);
         }
-        self.writes.advance(cx, keepers, voter);
+        self.writes.advance(cx, primaries, voter);
         self.locks.settle(cx, voter, self.writes.sealed(), |conn| self.writes.appended(conn));
         for (id, container, at, read) in cx.take_own_reads() {
             let reading =
                 Reading::new((caller::OWN, id), container, Basis::default(), None, at, read, cx.now());
             self.reads.begin(cx, voter, reading.into());
         }
-        self.reads.advance(cx, voter, keepers);
+        self.reads.advance(cx, voter, primaries);
         self.gatherings.advance(cx, voter);
         self.doubts.advance(cx, voter);
-        self.errands.advance(cx, voter);
+        self.cutter_calls.advance(cx, voter);
     }
 
     fn welcomed(&self) -> impl Iterator<Item = ConnId> {
@@ -335,7 +337,7 @@ impl Home {
         let is_over = |(conn, seen): &(&ConnId, &EarlyCut)| {
             !self.clients.contains_key(conn) || stays_stranded(cx, seen)
         };
-        let over: Vec<_> = cx.lookout().seen.iter().filter(is_over).map(|(&conn, _)| conn).collect();
+        let over: Vec<_> = cx.early_demand().seen.iter().filter(is_over).map(|(&conn, _)| conn).collect();
         for conn in over {
             cx.forget_early_views(conn);
             if self.clients.contains_key(&conn) {
@@ -348,12 +350,12 @@ impl Home {
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &mut Voter) {
-        for (conn, turns) in self.bereaved.release(cx, voter) {
+        for (conn, turns) in self.lost_sessions.release(cx, voter) {
             turns.into_iter().for_each(|turn| self.submit(cx, conn, turn));
         }
         let reads = self.reads.all().filter_map(|read| Some((read.caller.0, read.floor()?, read.since)));
         let calls = reads.chain(self.gatherings.waiting()).chain(self.locks.waiting());
-        for conn in self.bereaved.review(cx, voter, calls) {
+        for conn in self.lost_sessions.review(cx, voter, calls) {
             self.disconnected(conn);
         }
         self.end_stranded_sessions(cx);
@@ -366,11 +368,11 @@ impl Home {
         {
             self.leases.cover_read(cx, Holder::new(principal, container), cut);
         }
-        self.errands.tick(cx, voter);
+        self.cutter_calls.tick(cx, voter);
         let is_vouched = self.proxies.tick(cx, voter);
         voter.is_vouched |= is_vouched;
         self.doubts.tick(cx, voter);
-        self.stocktaking.tick(cx);
+        self.inventories.tick(cx);
         let joined = self.newcomers.arrived(cx);
         if !joined.is_empty() {
             self.welcomed().for_each(|conn| cx.reply(conn, Reply::Joined(joined.clone())));
@@ -378,7 +380,8 @@ impl Home {
         for conn in self.referrals.tick(cx, self.writes.light_writers(cx.now())) {
             self.disconnected(conn);
         }
-        let leaving: Vec<_> = if cx.is_draining() && self.errands.is_idle() && self.stocktaking.is_idle() {
+        let leaving: Vec<_> = if cx.is_draining() && self.cutter_calls.is_idle() && self.inventories.is_idle()
+        {
             // A session that is still opening may know no other node yet.
             self.welcomed().collect()
         } else if voter.is_stale(cx) && !voter.site_is_waiting(cx) {

@@ -52,7 +52,7 @@ fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, answer:
     let is_beside = cx.topology().member(cx.me()).is_some_and(|me| beside(&me));
     let apart = others.clone().find(|member| is_beside && !beside(member));
     let nearer = up
-        .filter(|&(node, _)| !cx.directory().is_shunned(node))
+        .filter(|&(node, _)| !cx.directory().is_avoided(node))
         .map(|(_, member)| member)
         .find(beside)
         .filter(|_| !is_beside);

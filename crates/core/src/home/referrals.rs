@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plait_model::NodeId;
-use plait_model::status::Testimony;
+use plait_model::status::WitnessState;
 use plait_protocol::wire::client::Reply;
 use plait_protocol::{Now, ms};
 
@@ -43,7 +43,9 @@ pub struct Referrals {
 }
 
 fn is_sound(cx: &Context, node: NodeId) -> bool {
-    cx.directory().welcomes_writers(node) && cx.is_active(node) && cx.testimony(node) == Testimony::Witness
+    cx.directory().welcomes_writers(node)
+        && cx.is_active(node)
+        && cx.witness_state(node) == WitnessState::Witness
 }
 
 impl Referrals {
@@ -60,7 +62,7 @@ impl Referrals {
 
     /// Tells some of `writers` to leave, and returns them.
     pub fn tick(&mut self, cx: &mut Context, mut writers: impl Iterator<Item = ConnId>) -> Vec<ConnId> {
-        if cx.directory().is_shunned(cx.me()) && self.turns.due(cx.now(), EVERY) {
+        if cx.directory().is_avoided(cx.me()) && self.turns.due(cx.now(), EVERY) {
             let others =
                 cx.ring(0).map(|(node, _)| node).filter(|&node| cx.directory().welcomes_writers(node));
             let others: Vec<_> = others.collect();

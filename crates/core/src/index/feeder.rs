@@ -8,7 +8,7 @@ use plait_model::entry::Entry;
 use plait_model::{LaneId, Offset, ShardId, entry};
 use plait_protocol::wire::peer::Feed;
 
-use super::courier::URGENT;
+use super::feed_relay::URGENT;
 use crate::state::context::Context;
 
 struct Unsent {

@@ -12,7 +12,7 @@ use crate::state::pace::backoff;
 
 /// Whose turn it is among some holders, and when.
 #[derive(Default)]
-pub struct Rota {
+pub struct RoundRobin {
     /// Before this, the last request may still be answered.
     busy_until: Now,
     /// Requests since the last that helped.
@@ -21,7 +21,7 @@ pub struct Rota {
     choice: usize,
 }
 
-impl Rota {
+impl RoundRobin {
     pub fn is_busy(&self, now: Now) -> bool {
         now < self.busy_until
     }
@@ -48,7 +48,7 @@ impl Rota {
 }
 
 #[derive(Default)]
-pub struct Scanner(Rota);
+pub struct Scanner(RoundRobin);
 
 impl Scanner {
     pub fn is_busy(&self, now: Now) -> bool {

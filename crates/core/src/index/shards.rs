@@ -129,7 +129,7 @@ impl Shards {
                 if let Some(asker) =
                     cx.directory().listings().get(&node).filter(|_| !cx.topology().lost.is_empty())
                 {
-                    cx.share_topology(node, asker.card.topology);
+                    cx.share_topology(node, asker.node_report.topology);
                 }
                 let answers = answers.ok_or(Unanswered::Unable);
                 cx.send(node, Message::Answered { id, answers });

@@ -90,7 +90,7 @@ pub struct Ack {
     borrows: bool,
     urgency: Urgency,
     pub staged: Vec<(Seq, Piece)>,
-    /// The bar must still allow it.
+    /// The prepared floor must still allow it.
     pub claim: Claim,
 }
 
@@ -153,7 +153,7 @@ pub struct Author {
     /// Container, NUL, directory.
     hinted: FxHashSet<Box<[u8]>>,
     hinted_bytes: usize,
-    /// Batches that are finished and wait to be taken by the keeper, and what each follows.
+    /// Batches that are finished and wait to be taken by the primary, and what each follows.
     finished: Vec<(Batch, Offset)>,
     unsealed: VecDeque<Unsealed>,
     /// Those that are sealed, and wait for a batch that says so.

@@ -1,6 +1,6 @@
-//! When a node's word on what its site has acknowledged counts again. The rule is in [`plait_model::status::Testimony`].
+//! When a node's word on what its site has acknowledged counts again. The rule is in [`plait_model::status::WitnessState`].
 //!
-//! The cutter's node runs a roundup whenever some node is in doubt and enough could answer. Once the published cut has all
+//! The cutter's node runs a read barrier whenever some node is in doubt and enough could answer. Once the published cut has all
 //! that it found, nothing rests on the disks that those nodes had before.
 //!
 //! Beside a silent machine no doubt ends. It is excused instead, if [notes](crate::round::absences) show that this has nothing to add.
@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use plait_model::NodeId;
 use plait_model::disk::Notes;
-use plait_model::status::Testimony;
+use plait_model::status::WitnessState;
 use plait_protocol::wire::peer::Message;
-use plait_protocol::wire::roundup::{self, DoubtId};
+use plait_protocol::wire::read_barrier::{self, DoubtId};
 
 use super::newcomers::Newcomers;
-use super::roundup::{Excusing, Roundup};
+use super::read_barrier::{Excusing, ReadBarrier};
 use crate::round::arbiter::Arbiter;
 use crate::round::voter::Voter;
 use crate::state::context::Context;
@@ -24,8 +24,8 @@ use crate::state::pace::Every;
 const MOST_ERASED: usize = 1024;
 
 pub struct Doubts {
-    roundup: Option<Roundup>,
-    /// The doubts that are older than the roundup. It ends no others: some nodes may have answered before those began.
+    read_barrier: Option<ReadBarrier>,
+    /// The doubts that are older than the read barrier. It ends no others: some nodes may have answered before those began.
     earlier: BTreeMap<NodeId, DoubtId>,
     excusing: Option<Excusing>,
     /// The notes that count, of each node.
@@ -39,7 +39,7 @@ pub struct Doubts {
 }
 
 fn clear(cx: &mut Context, node: NodeId, doubt: Option<DoubtId>) {
-    cx.send(node, Message::Roundup(roundup::Roundup::Cleared(doubt)));
+    cx.send(node, Message::ReadBarrier(read_barrier::ReadBarrier::Cleared(doubt)));
 }
 
 /// An operator gives their word that the site's disks are current.
@@ -50,7 +50,7 @@ pub fn vouch(cx: &mut Context) {
 impl Doubts {
     pub fn new(cx: &Context) -> Self {
         Self {
-            roundup: None,
+            read_barrier: None,
             earlier: BTreeMap::new(),
             excusing: None,
             notes: BTreeMap::new(),
@@ -62,28 +62,32 @@ impl Doubts {
         }
     }
 
-    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &read_barrier::ReadBarrier) {
         self.newcomers.receive(cx, from, message);
         match *message {
-            roundup::Roundup::Cleared(doubt) if from.site == cx.me().site => {
+            read_barrier::ReadBarrier::Cleared(doubt) if from.site == cx.me().site => {
                 cx.doubt_mut().take_if(|own| doubt.is_none_or(|doubt| doubt == *own));
             }
-            roundup::Roundup::Excused(doubt) if from.site == cx.me().site && cx.doubt() == Some(doubt) => {
+            read_barrier::ReadBarrier::Excused(doubt)
+                if from.site == cx.me().site && cx.doubt() == Some(doubt) =>
+            {
                 self.excused = Some(doubt);
                 cx.wake_now();
             }
-            roundup::Roundup::Certify { process } => self.arbiter.asked(cx, from, process),
-            roundup::Roundup::Certified { process } => self.arbiter.certified(cx, from, process),
-            _ => self.roundup.iter_mut().for_each(|roundup| roundup.receive(cx, from, message)),
+            read_barrier::ReadBarrier::Certify { process } => self.arbiter.asked(cx, from, process),
+            read_barrier::ReadBarrier::Certified { process } => self.arbiter.certified(cx, from, process),
+            _ => {
+                self.read_barrier.iter_mut().for_each(|read_barrier| read_barrier.receive(cx, from, message))
+            }
         }
     }
 
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) {
         voter.excused = self.excused;
-        if self.roundup.take_if(|roundup| roundup.advance(cx, voter)).is_some() {
+        if self.read_barrier.take_if(|read_barrier| read_barrier.advance(cx, voter)).is_some() {
             for (node, doubt) in std::mem::take(&mut self.earlier) {
                 match self.excusing {
-                    Some(_) => cx.send(node, Message::Roundup(roundup::Roundup::Excused(doubt))),
+                    Some(_) => cx.send(node, Message::ReadBarrier(read_barrier::ReadBarrier::Excused(doubt))),
                     None => clear(cx, node, Some(doubt)),
                 }
             }
@@ -97,23 +101,23 @@ impl Doubts {
             return;
         }
         self.read_notes(cx);
-        let heard = cx.members().filter(|&node| cx.testimony(node) != Testimony::Silent);
+        let heard = cx.members().filter(|&node| cx.witness_state(node) != WitnessState::Silent);
         let doubts: BTreeMap<_, _> = heard.filter_map(|node| Some((node, cx.listed_doubt(node)?))).collect();
         if voter.cutter() != Some(cx.me()) || !cx.is_caught_up() || doubts.is_empty() {
-            return self.roundup = None;
+            return self.read_barrier = None;
         }
-        let excusing = match cx.site().hiding(|node| cx.strict_testimony(node)) {
+        let excusing = match cx.site().hiding(|node| cx.strict_witness_state(node)) {
             silent if silent.is_empty() => None,
             silent if self.can_excuse(cx, &silent) => {
                 let unexcused =
-                    self.notes.iter().filter(|(node, _)| cx.testimony(**node) == Testimony::InDoubt);
+                    self.notes.iter().filter(|(node, _)| cx.witness_state(**node) == WitnessState::InDoubt);
                 let notes = unexcused.flat_map(|(_, notes)| silent.iter().filter_map(|on| notes.get(on)));
                 Some(Excusing { notes: notes.copied().collect(), silent, doubts: doubts.clone() })
             }
-            _ => return self.roundup = None,
+            _ => return self.read_barrier = None,
         };
-        if self.roundup.is_none() || self.excusing != excusing {
-            self.roundup = Some(Roundup::to_end_doubts(cx, excusing.clone()));
+        if self.read_barrier.is_none() || self.excusing != excusing {
+            self.read_barrier = Some(ReadBarrier::to_end_doubts(cx, excusing.clone()));
             (self.earlier, self.excusing) = (doubts, excusing);
         }
     }
@@ -122,12 +126,12 @@ impl Doubts {
     fn can_excuse(&self, cx: &Context, silent: &[NodeId]) -> bool {
         let has_notes =
             |node| self.notes.get(&node).is_some_and(|it| silent.iter().all(|on| it.contains_key(on)));
-        let testimony = |node| match cx.testimony(node) {
-            Testimony::InDoubt if has_notes(node) => Testimony::Witness,
-            testimony => testimony,
+        let witness_state = |node| match cx.witness_state(node) {
+            WitnessState::InDoubt if has_notes(node) => WitnessState::Witness,
+            witness_state => witness_state,
         };
-        cx.members().any(|node| cx.testimony(node) == Testimony::InDoubt)
-            && cx.site().hiding(testimony).is_empty()
+        cx.members().any(|node| cx.witness_state(node) == WitnessState::InDoubt)
+            && cx.site().hiding(witness_state).is_empty()
     }
 
     pub fn knows_erased(&self, notes: &[u64]) -> bool {
@@ -136,18 +140,20 @@ impl Doubts {
 
     /// A snapshot of a file system can bring back a note that was erased. So a node in doubt gains none.
     fn read_notes(&mut self, cx: &Context) {
-        for node in cx.members().filter(|&node| cx.directory().has_card(node)) {
-            let card = &cx.directory().listings()[&node].card;
-            let known = self.notes.entry(node).or_insert_with(|| card.notes.clone());
-            if *known == card.notes {
+        for node in cx.members().filter(|&node| cx.directory().has_node_report(node)) {
+            let node_report = &cx.directory().listings()[&node].node_report;
+            let known = self.notes.entry(node).or_insert_with(|| node_report.notes.clone());
+            if *known == node_report.notes {
                 continue;
             }
             let erased = self.erased.entry(node).or_default();
-            erased.extend(known.extract_if(.., |on, id| card.notes.get(on) != Some(id)).map(|(_, id)| id));
+            erased.extend(
+                known.extract_if(.., |on, id| node_report.notes.get(on) != Some(id)).map(|(_, id)| id),
+            );
             erased.drain(..erased.len().saturating_sub(MOST_ERASED));
-            if card.doubt.is_none() || card.is_excused {
-                erased.retain(|id| !card.notes.values().any(|it| it == id));
-                known.clone_from(&card.notes);
+            if node_report.doubt.is_none() || node_report.is_excused {
+                erased.retain(|id| !node_report.notes.values().any(|it| it == id));
+                known.clone_from(&node_report.notes);
             }
         }
     }

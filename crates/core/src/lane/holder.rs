@@ -14,19 +14,19 @@ use plait_protocol::wire::round::OPEN;
 use plait_protocol::{Now, ms};
 use rustc_hash::FxHashMap;
 
-use super::keeper::Keepers;
+use super::primary::Primaries;
 use super::queued::{Queued, SecondCopy};
 use super::tracker::needs_of;
 use crate::ship::room;
 use crate::state::context::Context;
 
-/// Copies are ignored while the disk is this far behind, and their keepers find other partners.
+/// Copies are ignored while the disk is this far behind, and their primaries find other partners.
 const MOST_BACKLOG: u64 = 256 << 20;
 /// Spare copies are ignored while the disk has this many separate ranges of their lane, since it may be left with them.
 const MOST_RANGES: usize = 128;
 /// Index bytes in one answer to a scan.
 const SCAN_BYTES: usize = 256 << 10;
-/// A larger answer to another site waits for the link's ration.
+/// A larger answer to another site waits for the link's bandwidth share.
 const SMALL_SCAN: usize = 32 << 10;
 /// A lane is advertised as growing for this long after it did.
 const GROWING_FOR: std::time::Duration = ms(10_000);
@@ -40,11 +40,11 @@ struct Scanning {
 
 /// A second copy that is on its way to the disk.
 struct Copying {
-    keeper: NodeId,
+    primary: NodeId,
     lane: LaneId,
     range: Range<Offset>,
     /// For an author that might otherwise acknowledge what it does not allow.
-    bar: Option<Arc<Cut>>,
+    prepared_floor: Option<Arc<Cut>>,
     restarts: u32,
 }
 
@@ -66,15 +66,15 @@ impl Holder {
     pub fn advertised(
         &mut self,
         cx: &Context,
-        keepers: &Keepers,
+        primaries: &Primaries,
     ) -> (BTreeMap<LaneId, Ranges>, Vec<(LaneId, Offset)>) {
         let (mut holdings, mut tails) = (cx.disk().held.clone(), Vec::new());
         for (lane, range) in cx.unlisted() {
             holdings.entry(lane).and_modify(|held| held.remove(range));
         }
         holdings.retain(|_, ranges| !ranges.is_empty());
-        // A growing lane is advertised without an end, so that the card stays the same while it grows.
-        for (lane, sealed) in keepers.expected(cx).chain(self.growing(cx.now()).map(|lane| (lane, 0))) {
+        // A growing lane is advertised without an end, so that the node report stays the same while it grows.
+        for (lane, sealed) in primaries.expected(cx).chain(self.growing(cx.now()).map(|lane| (lane, 0))) {
             let ranges = holdings.entry(lane).or_default();
             if ranges.end() != OPEN {
                 let tail = ranges.end().max(sealed);
@@ -94,7 +94,7 @@ impl Holder {
         if hurried {
             cx.hurry_for_partner();
         }
-        let is_barred = cx.is_stranger() && copy.keeper == copy.lane.author();
+        let is_barred = cx.is_stranger() && copy.primary == copy.lane.author();
         let is_scattered = |held: &Ranges| copy.is_spare && held.iter().count() >= MOST_RANGES;
         let has_room = cx.disk().backlog() + self.queued.bytes() < MOST_BACKLOG
             && !cx.disk().held.get(&copy.lane).is_some_and(is_scattered);
@@ -105,7 +105,7 @@ impl Holder {
     }
 
     fn store(&mut self, cx: &mut Context, copy: SecondCopy) {
-        let SecondCopy { keeper, lane, is_spare, bar_checksum, restarts, .. } = copy;
+        let SecondCopy { primary, lane, is_spare, prepared_floor_checksum, restarts, .. } = copy;
         let Some(batches) = room::fitted(cx, &copy.batches) else { return };
         if !is_spare {
             self.note_growth(cx.now(), lane);
@@ -114,29 +114,31 @@ impl Holder {
         let has_claims = |batch: &Batch| {
             batch.outline().decode().is_ok_and(|index| index.claims.is_some_and(|it| !it.is_empty()))
         };
-        let is_news = keeper == lane.author() && bar_checksum != cx.floor().bar_checksum;
-        let bar = (is_news && batches.iter().any(has_claims)).then(|| cx.floor().pledge.bar.clone());
-        self.copies.push(Copying { keeper, lane, range: range_of(&batches), bar, restarts });
+        let is_news =
+            primary == lane.author() && prepared_floor_checksum != cx.floor().prepared_floor_checksum;
+        let prepared_floor =
+            (is_news && batches.iter().any(has_claims)).then(|| cx.floor().pledge.prepared_floor.clone());
+        self.copies.push(Copying { primary, lane, range: range_of(&batches), prepared_floor, restarts });
         cx.store(&batches);
     }
 
     /// The node has restarted, and may discard the batches that no other disk has.
-    pub fn drop_copies_from(&mut self, keeper: NodeId) {
-        self.queued.forget(keeper);
+    pub fn drop_copies_from(&mut self, primary: NodeId) {
+        self.queued.forget(primary);
     }
 
     /// Also writes those that were waiting for them.
     pub fn confirm_copies(&mut self, cx: &mut Context) {
         self.queued.take_due(cx).into_iter().for_each(|copy| self.store(cx, copy));
-        self.copies.retain(|Copying { keeper, lane, range, bar, restarts }| {
+        self.copies.retain(|Copying { primary, lane, range, prepared_floor, restarts }| {
             let synced = cx.disk().holds(*lane, range);
             if synced {
                 cx.send(
-                    *keeper,
+                    *primary,
                     Message::Copied {
                         lane: *lane,
                         range: range.clone(),
-                        bar: bar.clone(),
+                        prepared_floor: prepared_floor.clone(),
                         restarts: *restarts,
                     },
                 );
@@ -209,7 +211,7 @@ impl Holder {
             Some(shard) => Message::ScannedEntries(Feed { shard, lane, range, entries: entries.into() }),
             None => Message::ScannedNeeds { lane, range, needs, cleared, sealed: sealed.unwrap_or_default() },
         };
-        let is_rationed = asker.site != cx.me().site && answer.weight() > SMALL_SCAN;
-        cx.send_on(asker, if is_rationed { Channel::Urgent } else { Channel::Control }, answer);
+        let is_throttled = asker.site != cx.me().site && answer.weight() > SMALL_SCAN;
+        cx.send_on(asker, if is_throttled { Channel::Urgent } else { Channel::Control }, answer);
     }
 }

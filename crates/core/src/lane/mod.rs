@@ -1,4 +1,4 @@
-//! The life of a lane: its author fills batches, keepers seal them at each site, and holders serve them.
+//! The life of a lane: its author fills batches, primaries seal them at each site, and holders serve them.
 
 pub mod author;
 mod borrowed;
@@ -6,10 +6,10 @@ mod closing;
 pub mod doubt;
 mod hedge;
 pub mod holder;
-pub mod keeper;
 mod newcomers;
+pub mod primary;
 pub mod queued;
-pub mod roundup;
+pub mod read_barrier;
 mod sealer;
 mod stretches;
 pub mod tails;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::NodeId;
 use plait_protocol::wire::peer::Message;
-use plait_protocol::wire::roundup::{Predecessor, Roundup, Welcome};
+use plait_protocol::wire::read_barrier::{Predecessor, ReadBarrier, Welcome};
 
 use crate::round::voter::Voter;
 use crate::state::context::Context;
@@ -54,19 +54,19 @@ impl Newcomers {
         if std::mem::replace(&mut self.revision, cx.directory().revision) == self.revision {
             return;
         }
-        for node in cx.members().filter(|&node| cx.directory().has_card(node)) {
-            let card = &cx.directory().listings()[&node].card;
-            self.hear_of(cx, node, card.incarnation);
-            if card.has_data {
-                self.caught_up.entry(node).or_insert(card.incarnation);
+        for node in cx.members().filter(|&node| cx.directory().has_node_report(node)) {
+            let node_report = &cx.directory().listings()[&node].node_report;
+            self.hear_of(cx, node, node_report.incarnation);
+            if node_report.has_data {
+                self.caught_up.entry(node).or_insert(node_report.incarnation);
             }
         }
     }
 
-    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &Roundup) {
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &ReadBarrier) {
         match *message {
             _ if from.site != cx.me().site => {}
-            Roundup::Greet { process } => {
+            ReadBarrier::Greet { process } => {
                 self.read_directory(cx);
                 self.hear_of(cx, from, process);
                 let predecessor = match self.only.get(&from) {
@@ -76,9 +76,9 @@ impl Newcomers {
                     None => Predecessor::Unknown,
                 };
                 let welcome = Welcome { process, predecessor, has_data: self.has_data == Some(true) };
-                cx.send(from, Message::Roundup(Roundup::Welcome(welcome)));
+                cx.send(from, Message::ReadBarrier(ReadBarrier::Welcome(welcome)));
             }
-            Roundup::Welcome(welcome) if welcome.process == cx.incarnation() => {
+            ReadBarrier::Welcome(welcome) if welcome.process == cx.incarnation() => {
                 self.welcomes.iter_mut().for_each(|welcomes| _ = welcomes.insert(from, welcome));
                 self.judge(cx);
             }
@@ -100,8 +100,8 @@ impl Newcomers {
                 cx.members().filter(|it| *it != cx.me() && !welcomes.contains_key(it)).collect();
             for _ in 0..AT_ONCE.min(silent.len()) {
                 self.greeted += 1;
-                let greeting = Roundup::Greet { process: cx.incarnation() };
-                cx.send(silent[self.greeted % silent.len()], Message::Roundup(greeting));
+                let greeting = ReadBarrier::Greet { process: cx.incarnation() };
+                cx.send(silent[self.greeted % silent.len()], Message::ReadBarrier(greeting));
             }
         }
     }

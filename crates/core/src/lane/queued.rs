@@ -12,17 +12,17 @@ use plait_protocol::{Now, ms};
 
 use crate::state::context::Context;
 
-/// By then its keeper has sent it again, or to another partner.
+/// By then its primary has sent it again, or to another partner.
 const KEPT_FOR: Duration = ms(5000);
 
 /// See [`plait_protocol::wire::peer::Message::Copy`].
 pub struct SecondCopy {
-    pub keeper: NodeId,
+    pub primary: NodeId,
     pub lane: LaneId,
     pub batches: Vec<Batch>,
     pub after: Range<Offset>,
     pub is_spare: bool,
-    pub bar_checksum: u32,
+    pub prepared_floor_checksum: u32,
     pub restarts: u32,
 }
 
@@ -31,7 +31,7 @@ pub struct Queued(Vec<(SecondCopy, Now)>);
 
 impl Queued {
     pub fn push(&mut self, now: Now, copy: SecondCopy) {
-        let place = |it: &SecondCopy| (it.keeper, it.lane, range_of(&it.batches));
+        let place = |it: &SecondCopy| (it.primary, it.lane, range_of(&it.batches));
         self.0.retain(|(earlier, _)| place(earlier) != place(&copy));
         self.0.push((copy, now));
     }
@@ -40,8 +40,8 @@ impl Queued {
         self.0.iter().flat_map(|(copy, _)| &copy.batches).map(|batch| batch.bytes.len() as u64).sum()
     }
 
-    pub fn forget(&mut self, keeper: NodeId) {
-        self.0.retain(|(copy, _)| copy.keeper != keeper);
+    pub fn forget(&mut self, primary: NodeId) {
+        self.0.retain(|(copy, _)| copy.primary != primary);
     }
 
     /// Those that may be written now.

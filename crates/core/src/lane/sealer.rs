@@ -15,7 +15,7 @@ use plait_protocol::{Now, ms};
 use super::hedge::Hedge;
 use crate::ship::room;
 use crate::state::context::Context;
-use crate::state::ledger::SLOW_AFTER;
+use crate::state::disk_state::SLOW_AFTER;
 use crate::state::pace::{Every, backoff};
 
 /// How much longer than this node's own disk a partner may take, beyond a multiple of it.
@@ -155,7 +155,7 @@ impl Sealer {
                 after: first.max(self.sealed).min(span.follows)..span.follows,
                 hurried,
                 is_spare: Some(to) != self.partner,
-                bar_checksum: cx.floor().bar_checksum,
+                prepared_floor_checksum: cx.floor().prepared_floor_checksum,
                 restarts: cx.directory().restarts,
             },
         );
@@ -265,7 +265,7 @@ impl Sealer {
         sealed
     }
 
-    /// Another keeper has sealed the lane to `offset`, or an operator has given up on what lies before.
+    /// Another primary has sealed the lane to `offset`, or an operator has given up on what lies before.
     pub fn skip_to(&mut self, offset: Offset) {
         self.sealed = offset;
         self.spans.retain(|span| span.range.end > offset);

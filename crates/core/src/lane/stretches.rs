@@ -1,4 +1,4 @@
-//! The stretches of a lane that its keeper has read, and so where a batch that clears a chunk can still be.
+//! The stretches of a lane that its primary has read, and so where a batch that clears a chunk can still be.
 //!
 //! Only one batch can [clear](plait_model::batch::BatchIndex::cleared) it: the first to say that the lane was sealed so far.
 

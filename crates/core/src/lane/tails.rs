@@ -17,7 +17,7 @@ use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::tails::Tails;
 use plait_protocol::{Now, ms};
 
-use super::keeper::Keepers;
+use super::primary::Primaries;
 use crate::state::context::Context;
 
 use crate::round::relay::DIRECT_UP_TO;
@@ -67,7 +67,8 @@ impl Copies {
         }
         self.since.retain(|_, &mut (_, then)| then == cx.topology_stamp());
         let has_new_lane = |node: &NodeId| {
-            let mut lanes = cx.directory().listings().get(node).into_iter().flat_map(|it| &it.card.lanes);
+            let mut lanes =
+                cx.directory().listings().get(node).into_iter().flat_map(|it| &it.node_report.lanes);
             cx.directory().is_up(*node) && lanes.any(|lane| !self.since.contains_key(lane))
         };
         for node in partners(cx, cx.me()).filter(has_new_lane).collect::<Vec<_>>() {
@@ -79,12 +80,12 @@ impl Copies {
     pub fn receive(
         &mut self,
         cx: &mut Context,
-        keepers: &Keepers,
+        primaries: &Primaries,
         own: [LaneId; 2],
         from: NodeId,
         it: Tails,
     ) {
-        let taken = |lane| keepers.get(lane).map_or(0, |keeper| keeper.next());
+        let taken = |lane| primaries.get(lane).map_or(0, |primary| primary.next());
         let answer = match it {
             Tails::AskWritten { asker } => Tails::Written {
                 asker,
@@ -120,7 +121,7 @@ impl Copies {
 
 /// A starting node's question about its old lanes. Until it is over the node stands still, so nobody learns of a batch that
 /// it then discards.
-pub struct Inquest {
+pub struct TailRecovery {
     /// The lanes that may end in unsealed batches, and where those would start.
     tails: BTreeMap<LaneId, Offset>,
     unheard: BTreeSet<NodeId>,
@@ -129,7 +130,7 @@ pub struct Inquest {
     asking: Every,
 }
 
-impl Inquest {
+impl TailRecovery {
     pub fn new(cx: &Context) -> Option<Self> {
         let own = cx.disk().held.keys().filter(|lane| lane.author() == cx.me());
         let tails: BTreeMap<_, _> = own

@@ -10,8 +10,8 @@ use std::ops::Range;
 use plait_model::access::Policy;
 use plait_model::batch::{BatchIndex, Opener, Part};
 use plait_model::{Container, Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time};
+use plait_protocol::wire::read_barrier::Exempt;
 use plait_protocol::wire::round::{Need, NeedKind, Offer};
-use plait_protocol::wire::roundup::Exempt;
 
 use super::borrowed::borrowed_by;
 use super::stretches::Stretches;
@@ -275,7 +275,7 @@ impl Tracker {
         &self,
         container: Option<&Container>,
         policy: &Policy,
-        bar: &Cut,
+        prepared_floor: &Cut,
     ) -> impl Iterator<Item = Exempt> {
         self.logs.iter().chain(&self.resting).filter_map(move |(&log, queue)| {
             let is_foreign = queue
@@ -288,7 +288,8 @@ impl Tracker {
             let never_shows = unchecked.any(|(bearer, write)| policy.withholds_for_good(bearer, write));
             let unfinished = queue.needs.back().filter(|need| need.kind == NeedKind::Unfinished);
             let is_overtaken = |need: &&Need| {
-                need.borrowed.as_ref().is_some_and(|it| it.is_passed_by(bar)) && queue.is_uncleared(need)
+                need.borrowed.as_ref().is_some_and(|it| it.is_passed_by(prepared_floor))
+                    && queue.is_uncleared(need)
             };
             let unsaved = queue.needs.iter().find(is_overtaken).or(unfinished);
             let from = if is_foreign || never_shows { 0 } else { unsaved?.from };

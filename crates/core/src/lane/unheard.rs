@@ -8,13 +8,13 @@
 use std::collections::BTreeSet;
 
 use plait_model::NodeId;
-use plait_model::status::Testimony;
+use plait_model::status::WitnessState;
 use plait_model::topology::Site;
 
 use crate::state::context::Context;
 use crate::state::pace::Every;
 
-/// The cutter's node tells them in its card. Every node of its site keeps them, so they outlast a rolling restart.
+/// The cutter's node tells them in its node report. Every node of its site keeps them, so they outlast a rolling restart.
 pub struct Unheard {
     nodes: BTreeSet<NodeId>,
     retired_sites: usize,
@@ -23,7 +23,7 @@ pub struct Unheard {
 
 fn is_silent(cx: &Context, node: NodeId) -> bool {
     cx.topology().member(node).is_some()
-        && (!cx.directory().is_up(node) || cx.testimony(node) == Testimony::Silent)
+        && (!cx.directory().is_up(node) || cx.witness_state(node) == WitnessState::Silent)
 }
 
 fn may_be_silent(cx: &Context, node: NodeId) -> bool {
@@ -37,7 +37,7 @@ fn retired_sites(cx: &Context) -> usize {
 
 /// Whether two of its machines may be on other disks.
 fn may_have_lost_a_write(cx: &Context, site: &Site) -> bool {
-    let doubted = site.members().filter(|&(node, _)| cx.testimony(node) == Testimony::InDoubt);
+    let doubted = site.members().filter(|&(node, _)| cx.witness_state(node) == WitnessState::InDoubt);
     let mut machines = doubted.map(|(_, member)| &member.machine);
     machines.next().is_some_and(|first| machines.any(|other| other != first))
 }
@@ -48,7 +48,7 @@ fn awaited_by(cx: &Context, site: &Site) -> BTreeSet<NodeId> {
         .member_ids()
         .filter(|&it| !is_silent(cx, it))
         .filter_map(|it| cx.directory().listings().get(&it));
-    let mut nodes: BTreeSet<_> = listings.flat_map(|it| &it.card.unheard).copied().collect();
+    let mut nodes: BTreeSet<_> = listings.flat_map(|it| &it.node_report.unheard).copied().collect();
     if may_have_lost_a_write(cx, site) {
         nodes.extend(cx.topology().member_ids().filter(|node| node.site != site.id));
     }

@@ -1,4 +1,4 @@
-//! Holds a connection's writes until the panels of its locks say that it still has them. One question covers all
+//! Holds a connection's writes until the voter groups of its locks say that it still has them. One question covers all
 //! that came before it, and a write that names no lock waits only behind others.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use plait_model::Time;
 use plait_protocol::Error;
 use plait_protocol::wire::client::{Op, Seq};
-use plait_protocol::wire::locks::{Grant, Ruling};
+use plait_protocol::wire::locks::{Grant, LockResult};
 
 use super::polls::Decision;
 use crate::state::refusal::Refusal;
@@ -39,8 +39,8 @@ pub struct Fence {
     covered: usize,
     unanswered: usize,
     refusals: Vec<(Grant, Refusal)>,
-    /// The number that those turns have as a passage.
-    pub passage: Option<u64>,
+    /// The number that those turns have as a pending write.
+    pub pending_write: Option<u64>,
 }
 
 impl Fence {
@@ -73,7 +73,7 @@ impl Fence {
         self.unanswered -= 1;
         let refusal = match decision {
             Decision::Yes(..) => return,
-            Decision::No(Ruling::Lost) => Refusal::anywhere(Error::LockLost),
+            Decision::No(LockResult::Lost) => Refusal::anywhere(Error::LockLost),
             Decision::No(_) => Refusal::here(Error::Unavailable("a lock's nodes disagree".into())),
             Decision::Failed(error) => Refusal::here(error),
         };
@@ -85,7 +85,7 @@ impl Fence {
         if self.unanswered > 0 {
             return Vec::new();
         }
-        self.passage = None;
+        self.pending_write = None;
         let (turns, refusals) =
             (self.turns.drain(..std::mem::take(&mut self.covered)), std::mem::take(&mut self.refusals));
         let judge = |turn: Turn| {

@@ -1,12 +1,11 @@
 //! Locks that hold across a site.
 //!
-//! Each has a panel of up to five nodes, and whoever has a majority of their votes holds it. Every write of a holder
-//! is put to the panel before it enters a lane. A lease only decides when others may ask the panel to end a hold,
-//! and the next holder waits for what the panel has let through.
+//! Each has a voter group of up to five nodes, and whoever has a majority of their votes holds it. Every write of a holder
+//! is put to the voter group before it enters a lane. A lease only decides when others may ask the voter group to end a hold,
+//! and the next holder waits for what the voter group has let through.
 
 mod fence;
-mod panels;
-mod passages;
+mod pending_writes;
 mod poll;
 mod polls;
 mod read_leases;
@@ -14,6 +13,7 @@ mod recent;
 mod recovery;
 mod table;
 mod voter;
+mod voter_groups;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -26,18 +26,18 @@ use plait_model::{Container, CutName, NodeId, SessionId, Time};
 use plait_protocol::wire::client::{Basis, Response, Value};
 use plait_protocol::wire::locks::*;
 use plait_protocol::wire::round::Ticket;
-use plait_protocol::wire::{TopologyStamp, roundup};
+use plait_protocol::wire::{TopologyStamp, read_barrier};
 use plait_protocol::{Error, Now};
 
 use self::fence::Fence;
 pub use self::fence::Turn;
-use self::panels::Panels;
-use self::passages::{Ends, Passages};
+use self::pending_writes::{Ends, PendingWrites};
 use self::polls::{Asker, Decision, Polls};
 use self::read_leases::ReadLeases;
 use self::recent::Recent;
 use self::voter::LockVoter;
-use crate::lane::roundup::{GIVE_UP_AFTER, Roundup};
+use self::voter_groups::VoterGroups;
+use crate::lane::read_barrier::{GIVE_UP_AFTER, ReadBarrier};
 use crate::round::voter::Voter;
 use crate::state::caller::{self, Caller};
 use crate::state::context::Context;
@@ -56,23 +56,23 @@ enum Stage {
     Granted {
         basis: Basis,
         ticket: Option<Ticket>,
-        legacy: Legacy,
+        handover: Handover,
         floors: Vec<CutName>,
         since: Now,
         /// Finds those of their writes that the voters have lost track of.
-        proof: Option<Box<Roundup>>,
+        proof: Option<Box<ReadBarrier>>,
     },
     Pausing(Now),
 }
 
 pub struct Locks {
     /// Worked out when they are first needed, and again for each topology.
-    panels: Option<(TopologyStamp, Arc<Panels>)>,
+    voter_groups: Option<(TopologyStamp, Arc<VoterGroups>)>,
     voter: LockVoter,
     polls: Polls,
     calls: BTreeMap<Caller, Stage>,
     fences: BTreeMap<ConnId, (Holder, Fence)>,
-    passages: Passages,
+    pending_writes: PendingWrites,
     recent: Recent,
     read_leases: ReadLeases,
 }
@@ -86,48 +86,50 @@ fn tame(cx: &Context, voter: &Voter, time: Time) -> Time {
     time.min(voter.clock(cx).max(cx.cuts().known.time).saturating_add(60 * SECOND))
 }
 
-fn rule(cx: &mut Context, caller: Caller, ruling: Ruling) {
-    cx.finish(caller, Ok(Value::Lock(ruling).into()));
+fn rule(cx: &mut Context, caller: Caller, lock_result: LockResult) {
+    cx.finish(caller, Ok(Value::Lock(lock_result).into()));
 }
 
 impl Locks {
     pub fn new(cx: &Context) -> Self {
-        let (panels, polls, calls, fences, passages, recent) = Default::default();
+        let (voter_groups, polls, calls, fences, pending_writes, recent) = Default::default();
         Self {
-            panels,
+            voter_groups,
             voter: LockVoter::new(cx),
             read_leases: ReadLeases::new(cx),
             polls,
             calls,
             fences,
-            passages,
+            pending_writes,
             recent,
         }
     }
 
-    fn panels(&mut self, cx: &mut Context) -> Arc<Panels> {
-        if let Some((_, panels)) = self.panels.as_ref().filter(|(stamp, _)| *stamp == cx.topology_stamp()) {
-            return panels.clone();
+    fn voter_groups(&mut self, cx: &mut Context) -> Arc<VoterGroups> {
+        if let Some((_, voter_groups)) =
+            self.voter_groups.as_ref().filter(|(stamp, _)| *stamp == cx.topology_stamp())
+        {
+            return voter_groups.clone();
         }
-        let panels = Arc::new(Panels::new(cx));
-        if let Some((_, old)) = self.panels.replace((cx.topology_stamp(), panels.clone()))
-            && old.checksum != panels.checksum
+        let voter_groups = Arc::new(VoterGroups::new(cx));
+        if let Some((_, old)) = self.voter_groups.replace((cx.topology_stamp(), voter_groups.clone()))
+            && old.checksum != voter_groups.checksum
         {
             self.voter.leave(cx, old);
-            self.polls.restart_all(cx, &panels);
-            self.read_leases.change_panels(cx);
+            self.polls.restart_all(cx, &voter_groups);
+            self.read_leases.change_voter_groups(cx);
         }
-        panels
+        voter_groups
     }
 
     /// Whether the node has what the others have granted, so that one of them may stop.
     pub fn has_votes(&self, cx: &Context) -> bool {
         self.voter.has_recovered()
-            && self.panels.as_ref().is_some_and(|(stamp, _)| *stamp == cx.topology_stamp())
+            && self.voter_groups.as_ref().is_some_and(|(stamp, _)| *stamp == cx.topology_stamp())
     }
 
-    pub fn has_passages(&self) -> bool {
-        self.passages.are_open()
+    pub fn has_pending_writes(&self) -> bool {
+        self.pending_writes.are_open()
     }
 
     pub fn is_congested(&self, conn: ConnId) -> bool {
@@ -148,8 +150,8 @@ impl Locks {
         let mut wanting = None;
         let (key, question) = match call {
             LockCall::ReadLease(call) => {
-                let panels = self.panels(cx);
-                return self.read_leases.call(cx, &panels, holder, caller, basis, call);
+                let voter_groups = self.voter_groups(cx);
+                return self.read_leases.call(cx, &voter_groups, holder, caller, basis, call);
             }
             LockCall::Pause(attempts) => {
                 let longest =
@@ -159,8 +161,9 @@ impl Locks {
                 return cx.wake_at(until);
             }
             LockCall::Look(LockKey { kind: LockKind::Tree, .. }, _) => {
-                let (proof, (legacy, floors)) = (Some(Box::new(Roundup::lenient(cx))), Default::default());
-                let stage = Stage::Granted { basis, ticket: None, legacy, floors, since: cx.now(), proof };
+                let (proof, (handover, floors)) =
+                    (Some(Box::new(ReadBarrier::lenient(cx))), Default::default());
+                let stage = Stage::Granted { basis, ticket: None, handover, floors, since: cx.now(), proof };
                 return drop(self.calls.insert(caller, stage));
             }
             LockCall::Tell(_, telling) if telling.held.len() > MOST_SPANS => {
@@ -175,7 +178,7 @@ impl Locks {
                 (key, Question::Tell { telling, expired: Vec::new() })
             }
             LockCall::Check(grant) => {
-                (grant.key, Question::Check { granted: grant.version, time: 0, passage: None })
+                (grant.key, Question::Check { granted: grant.version, time: 0, pending_write: None })
             }
             LockCall::Look(key, tellers) => {
                 wanting = Some((basis.fresh.then(|| voter.draw_ticket(cx)), basis));
@@ -187,14 +190,14 @@ impl Locks {
                 (key, Question::Test(span))
             }
         };
-        let panels = self.panels(cx);
+        let voter_groups = self.voter_groups(cx);
         let wanting = wanting.map(|(ticket, basis)| (basis, ticket, holder.1.clone()));
         let stage = match wanting {
             Some(wanting) if matches!(question, Question::Look(_)) => Stage::Looking(wanting),
             _ => Stage::Polling(wanting),
         };
         self.calls.insert(caller, stage);
-        self.polls.begin(cx, &panels, Asker::Call(caller), lock_of(holder, key), question);
+        self.polls.begin(cx, &voter_groups, Asker::Call(caller), lock_of(holder, key), question);
     }
 
     /// The connection and basis of each call that waits for a cut, and since when.
@@ -250,47 +253,51 @@ impl Locks {
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: LockMessage) {
-        let panels = self.panels(cx);
+        let voter_groups = self.voter_groups(cx);
         match message {
             _ if from.site != cx.me().site => {}
-            LockMessage::Asks(asks) => self.voter.asked(cx, &panels, from, asks),
+            LockMessage::Asks(asks) => self.voter.asked(cx, &voter_groups, from, asks),
             LockMessage::Votes { helped, floor, votes } => {
-                self.polls.voted(cx, &panels, (from, helped, floor), votes)
+                self.polls.voted(cx, &voter_groups, (from, helped, floor), votes)
             }
-            LockMessage::Recover { id, panels: theirs } if theirs == panels.checksum => {
-                self.voter.help(cx, &panels, from, id)
+            LockMessage::Recover { id, voter_groups: theirs } if theirs == voter_groups.checksum => {
+                self.voter.help(cx, &voter_groups, from, id)
             }
             LockMessage::Recover { .. } => {}
             LockMessage::ReadLeases(messages) => {
                 for message in messages {
-                    self.read_leases.receive(cx, &panels, self.voter.whole_floor(), from, message);
+                    self.read_leases.receive(cx, &voter_groups, self.voter.whole_floor(), from, message);
                 }
             }
             LockMessage::Recovered { id, memory, holds } => {
-                self.voter.helped(&panels, (from, id, memory), holds);
+                self.voter.helped(&voter_groups, (from, id, memory), holds);
                 cx.wake_now()
             }
-            LockMessage::Settle { process } => self.passages.asked(cx, from, process),
+            LockMessage::Settle { process } => self.pending_writes.asked(cx, from, process),
             LockMessage::Settled { process, below } => self.voter.settled(cx, process, below),
         }
     }
 
-    pub fn rounded_up(&mut self, cx: &mut Context, from: NodeId, answer: &roundup::Roundup) {
-        let own = [&mut self.voter.roundup, &mut self.voter.proof, &mut self.passages.roundup];
+    pub fn rounded_up(&mut self, cx: &mut Context, from: NodeId, answer: &read_barrier::ReadBarrier) {
+        let own =
+            [&mut self.voter.read_barrier, &mut self.voter.proof, &mut self.pending_writes.read_barrier];
         let of_grants = self.calls.values_mut().filter_map(|stage| match stage {
             Stage::Granted { proof, .. } => proof.as_deref_mut(),
             _ => None,
         });
-        own.into_iter().flatten().chain(of_grants).for_each(|roundup| roundup.receive(cx, from, answer));
+        own.into_iter()
+            .flatten()
+            .chain(of_grants)
+            .for_each(|read_barrier| read_barrier.receive(cx, from, answer));
     }
 
     /// Gives the turns that have waited and may now go to their logs.
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) -> Vec<(ConnId, Turn)> {
-        if self.panels.is_none() && self.calls.is_empty() && self.fences.is_empty() {
+        if self.voter_groups.is_none() && self.calls.is_empty() && self.fences.is_empty() {
             return Vec::new();
         }
-        let (panels, mut turns) = (self.panels(cx), Vec::new());
-        self.voter.advance(cx, &panels, voter);
+        let (voter_groups, mut turns) = (self.voter_groups(cx), Vec::new());
+        self.voter.advance(cx, &voter_groups, voter);
         for (asker, decision) in std::mem::take(&mut self.polls.decided) {
             match asker {
                 Asker::Call(caller) => self.decided(cx, voter, caller, decision),
@@ -308,18 +315,22 @@ impl Locks {
             let is_on_file = |grant: &Grant| grant.key.kind.is_on_file();
             let on_files = grants.iter().filter(|grant| is_on_file(grant));
             let voters: BTreeSet<_> =
-                on_files.flat_map(|grant| panels.of(lock_of(holder, grant.key).0)).copied().collect();
+                on_files.flat_map(|grant| voter_groups.of(lock_of(holder, grant.key).0)).copied().collect();
             if !voters.is_empty() {
-                fence.passage = Some(self.passages.begin(conn, voters));
+                fence.pending_write = Some(self.pending_writes.begin(conn, voters));
             }
             for grant in grants {
-                let passage = fence.passage.filter(|_| is_on_file(&grant));
-                let passage =
-                    passage.map(|number| Passage { home: cx.me(), process: cx.incarnation(), number, last });
-                let question = Question::Check { granted: grant.version, time, passage };
+                let pending_write = fence.pending_write.filter(|_| is_on_file(&grant));
+                let pending_write = pending_write.map(|number| PendingWrite {
+                    home: cx.me(),
+                    process: cx.incarnation(),
+                    number,
+                    last,
+                });
+                let question = Question::Check { granted: grant.version, time, pending_write };
                 self.polls.begin(
                     cx,
-                    &panels,
+                    &voter_groups,
                     Asker::Writes(conn, grant),
                     lock_of(holder, grant.key),
                     question,
@@ -341,8 +352,9 @@ impl Locks {
         sealed: Ends,
         appended: impl Fn(ConnId) -> Option<Ends>,
     ) {
-        self.passages.advance(cx, voter, sealed, |conn, number| {
-            let is_fenced = self.fences.get(&conn).is_some_and(|(_, fence)| fence.passage == Some(number));
+        self.pending_writes.advance(cx, voter, sealed, |conn, number| {
+            let is_fenced =
+                self.fences.get(&conn).is_some_and(|(_, fence)| fence.pending_write == Some(number));
             appended(conn).filter(|_| !is_fenced)
         });
     }
@@ -352,7 +364,7 @@ impl Locks {
             Some(Stage::Looking(_))
                 if matches!(decision, Decision::No(_))
                     && voter::are_two_silent(cx, |node| !cx.directory().is_up(node))
-                    && let Some(error) = voter.impasse(cx) =>
+                    && let Some(error) = voter.witness_wait(cx) =>
             {
                 return cx.finish(caller, Err(error));
             }
@@ -361,27 +373,29 @@ impl Locks {
             _ => return,
         };
         match (decision, wanting) {
-            (Decision::Yes(mut legacy, floors), Some((basis, ticket, container))) => {
-                keep_highest(&mut legacy.wrote);
-                legacy.wrote.iter().for_each(|wrote| cx.hasten(wrote.lane, wrote.end));
-                let proof = (legacy.proof != Proof::None)
-                    .then(|| Box::new(Roundup::proving(cx, Some(container), legacy.proof)));
-                self.calls
-                    .insert(caller, Stage::Granted { basis, ticket, legacy, floors, since: cx.now(), proof });
+            (Decision::Yes(mut handover, floors), Some((basis, ticket, container))) => {
+                keep_highest(&mut handover.wrote);
+                handover.wrote.iter().for_each(|wrote| cx.hasten(wrote.lane, wrote.end));
+                let proof = (handover.proof != Proof::None)
+                    .then(|| Box::new(ReadBarrier::proving(cx, Some(container), handover.proof)));
+                self.calls.insert(
+                    caller,
+                    Stage::Granted { basis, ticket, handover, floors, since: cx.now(), proof },
+                );
             }
-            (Decision::Yes(..), None) => rule(cx, caller, Ruling::Yes { enough: Vec::new() }),
-            (Decision::No(ruling), _) => rule(cx, caller, ruling),
+            (Decision::Yes(..), None) => rule(cx, caller, LockResult::Yes { enough: Vec::new() }),
+            (Decision::No(lock_result), _) => rule(cx, caller, lock_result),
             (Decision::Failed(error), _) => cx.finish(caller, Err(error)),
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.recent.tick(cx.now());
-        if self.panels.is_some() || voter.is_witness(cx) {
-            let panels = self.panels(cx);
-            self.voter.tick(cx, &panels, voter);
-            self.polls.tick(cx, &panels);
-            self.read_leases.tick(cx, &panels, self.voter.whole_floor(), self.voter.has_recovered());
+        if self.voter_groups.is_some() || voter.is_witness(cx) {
+            let voter_groups = self.voter_groups(cx);
+            self.voter.tick(cx, &voter_groups, voter);
+            self.polls.tick(cx, &voter_groups);
+            self.read_leases.tick(cx, &voter_groups, self.voter.whole_floor(), self.voter.has_recovered());
         }
     }
 }
@@ -400,32 +414,34 @@ fn finish(cx: &mut Context, voter: &mut Voter, caller: Caller, stage: &mut Stage
             return false;
         }
         Stage::Pausing(_) => Ok(Value::Nothing.into()),
-        Stage::Granted { proof: Some(proof), .. } if let Some(error) = proof.impasse(cx, voter) => Err(error),
+        Stage::Granted { proof: Some(proof), .. } if let Some(error) = proof.witness_wait(cx, voter) => {
+            Err(error)
+        }
         Stage::Granted { proof: Some(_), since, .. } if cx.now() < *since + GIVE_UP_AFTER => return false,
         Stage::Granted { proof: Some(_), .. } if voter.is_stale(cx) => Err(voter.holdup(cx)),
         Stage::Granted { proof: Some(proof), .. } => match proof.holdup(cx) {
             Some(error) => Err(error),
             None => return false,
         },
-        Stage::Granted { basis, ticket, legacy, floors, .. } => {
+        Stage::Granted { basis, ticket, handover, floors, .. } => {
             // A stranded write may never show, and whoever followed from it would be stranded too.
             let published = cx.cuts().published.as_ref();
-            legacy.wrote.retain(|&it| {
+            handover.wrote.retain(|&it| {
                 !voter.is_stranded(it.lane, it.log) || published.is_some_and(|(_, cut)| cut.contains(it))
             });
             let suits = |(_, cut): &&(CutName, Arc<plait_model::Cut>)| {
                 ticket.is_none_or(|ticket| voter.is_served(ticket))
                     && floors.iter().all(|&floor| cut.covers_name(floor))
-                    && legacy.wrote.iter().all(|&position| cut.contains(position))
+                    && handover.wrote.iter().all(|&position| cut.contains(position))
             };
             let response = cx.cuts().published.as_ref().filter(suits).and_then(|&(name, _)| {
-                let enough = if legacy.wrote.is_empty() { floors.clone() } else { vec![name] };
-                cx.cuts().respond(basis, Value::Lock(Ruling::Yes { enough }))
+                let enough = if handover.wrote.is_empty() { floors.clone() } else { vec![name] };
+                cx.cuts().respond(basis, Value::Lock(LockResult::Yes { enough }))
             });
             match response {
                 Some(response) => {
                     let (time, decided_by) =
-                        (response.time.max(legacy.time), std::mem::take(&mut legacy.wrote));
+                        (response.time.max(handover.time), std::mem::take(&mut handover.wrote));
                     Ok(Response { time, decided_by, ..response })
                 }
                 None if voter.is_stale(cx) => Err(voter.holdup(cx)),

@@ -1,4 +1,4 @@
-//! One question to a lock's panel, and what the votes come to.
+//! One question to a lock's voter group, and what the votes come to.
 
 use std::time::Duration;
 
@@ -6,9 +6,9 @@ use plait_model::{CutName, NodeId, SessionId};
 use plait_protocol::wire::locks::*;
 use plait_protocol::{Now, ms};
 
-use super::panels;
+use super::voter_groups;
 
-/// How long a poll waits for the rest of the panel, when a majority's votes decide nothing. The second is for
+/// How long a poll waits for the rest of the voter group, when a majority's votes decide nothing. The second is for
 /// when they might confirm a grant.
 const STRAGGLERS: Duration = ms(60);
 const LAST_HOPE: Duration = ms(1500);
@@ -25,8 +25,8 @@ pub struct Poll {
 pub enum Tally {
     Open,
     /// With the cuts that have what forgotten holders wrote.
-    Yes(Legacy, Vec<CutName>),
-    No(Ruling),
+    Yes(Handover, Vec<CutName>),
+    No(LockResult),
     /// The question has changed, and must be put anew.
     Amended,
 }
@@ -50,24 +50,24 @@ impl Poll {
         !found.is_empty()
     }
 
-    pub fn tally(&mut self, now: Now, panel: &[NodeId], is_up: impl Fn(NodeId) -> bool) -> Tally {
-        let majority = panels::majority(panel);
+    pub fn tally(&mut self, now: Now, voter_group: &[NodeId], is_up: impl Fn(NodeId) -> bool) -> Tally {
+        let majority = voter_groups::majority(voter_group);
         if self.votes.len() < majority {
             return Tally::Open;
         }
-        let (mut legacy, mut floors) = (Legacy::default(), Vec::new());
+        let (mut handover, mut floors) = (Handover::default(), Vec::new());
         for (_, floor, verdict) in &self.votes {
-            if let Verdict::Yes(Legacy { wrote, time, expired, proof }) = verdict {
-                legacy.wrote.extend(wrote);
-                legacy.expired.extend(expired);
-                (legacy.time, legacy.proof) = (legacy.time.max(*time), legacy.proof.max(*proof));
+            if let Verdict::Yes(Handover { wrote, time, expired, proof }) = verdict {
+                handover.wrote.extend(wrote);
+                handover.expired.extend(expired);
+                (handover.time, handover.proof) = (handover.time.max(*time), handover.proof.max(*proof));
                 floors.push(*floor);
             }
         }
         if floors.len() >= majority {
             // All who grant the lock must refuse its expired holders, or a late message could revive one.
-            let is_amended = self.amend(std::mem::take(&mut legacy.expired));
-            return if is_amended { Tally::Amended } else { Tally::Yes(legacy, floors) };
+            let is_amended = self.amend(std::mem::take(&mut handover.expired));
+            return if is_amended { Tally::Amended } else { Tally::Yes(handover, floors) };
         }
         let unknown = self.votes.iter().filter(|(.., it)| matches!(it, Verdict::Unknown)).count();
         let conflicts = self.conflicts();
@@ -77,29 +77,29 @@ impl Poll {
         };
         let is_live = |one: &&Conflict| same(one).any(|it| !it.has_expired);
         let awaits = |node: &NodeId| !self.has_voted(*node);
-        if unknown > panel.len() - majority || (unknown > 0 && now > self.began + LAST_HOPE) {
-            return Tally::No(Ruling::Lost);
+        if unknown > voter_group.len() - majority || (unknown > 0 && now > self.began + LAST_HOPE) {
+            return Tally::No(LockResult::Lost);
         } else if let Some(held) = conflicts.clone().filter(is_live).find(|one| same(one).count() >= majority)
         {
             let closing =
                 same(held).max_by_key(|it| it.version).and_then(|it| Some((it.session, it.closing?)));
-            return Tally::No(Ruling::Busy(Busy { span: held.span, closing }));
+            return Tally::No(LockResult::Busy(Busy { span: held.span, closing }));
         }
         let expired: Vec<_> =
             conflicts.clone().filter(|it| !is_live(it)).map(|it| (it.session, it.version)).collect();
         let is_free = expired.len() == conflicts.count();
         let waits = match unknown {
-            0 => now < self.asked + STRAGGLERS && panel.iter().any(|node| awaits(node) && is_up(*node)),
-            _ => panel.iter().any(awaits),
+            0 => now < self.asked + STRAGGLERS && voter_group.iter().any(|node| awaits(node) && is_up(*node)),
+            _ => voter_group.iter().any(awaits),
         };
         if is_free && matches!(self.question, Question::Test(_)) {
-            Tally::Yes(legacy, floors)
+            Tally::Yes(handover, floors)
         } else if self.amend(expired) {
             Tally::Amended
         } else if waits {
             Tally::Open
         } else {
-            Tally::No(Ruling::Again)
+            Tally::No(LockResult::Again)
         }
     }
 }

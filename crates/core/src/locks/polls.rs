@@ -1,4 +1,4 @@
-//! A home node's questions to panels. It keeps nothing that outlasts one, so a session can move at any time.
+//! A home node's questions to voter groups. It keeps nothing that outlasts one, so a session can move at any time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,8 +8,8 @@ use plait_protocol::wire::locks::*;
 use plait_protocol::wire::peer::{Message, RequestId};
 use plait_protocol::{Error, ms};
 
-use super::panels::Panels;
 use super::poll::{Poll, Tally};
+use super::voter_groups::VoterGroups;
 use crate::state::caller::Caller;
 use crate::state::context::Context;
 use crate::state::io::ConnId;
@@ -26,15 +26,15 @@ pub enum Asker {
 }
 
 pub enum Decision {
-    Yes(Legacy, Vec<CutName>),
-    No(Ruling),
+    Yes(Handover, Vec<CutName>),
+    No(LockResult),
     Failed(Error),
 }
 
 #[derive(Default)]
 pub struct Polls {
     open: BTreeMap<RequestId, (Asker, Poll)>,
-    /// Those that a majority has agreed to, while the rest of the panel may have missed them.
+    /// Those that a majority has agreed to, while the rest of the voter group may have missed them.
     agreed: BTreeMap<RequestId, Poll>,
     /// What each voter last said of its help to others, and the first poll that began after that was known.
     helped: BTreeMap<NodeId, (u64, RequestId)>,
@@ -46,28 +46,28 @@ impl Polls {
     pub fn begin(
         &mut self,
         cx: &mut Context,
-        panels: &Panels,
+        voter_groups: &VoterGroups,
         asker: Asker,
         (lock, session): (LockId, SessionId),
         question: Question,
     ) {
         let poll = Poll { lock, session, question, began: cx.now(), asked: cx.now(), votes: Vec::new() };
-        self.restart(cx, panels, asker, poll);
+        self.restart(cx, voter_groups, asker, poll);
     }
 
-    fn restart(&mut self, cx: &mut Context, panels: &Panels, asker: Asker, mut poll: Poll) {
+    fn restart(&mut self, cx: &mut Context, voter_groups: &VoterGroups, asker: Asker, mut poll: Poll) {
         let id = cx.next_id();
         poll.votes.clear();
-        ask(cx, &mut self.outgoing, panels, id, &mut poll);
+        ask(cx, &mut self.outgoing, voter_groups, id, &mut poll);
         self.open.insert(id, (asker, poll));
     }
 
-    /// The votes so far were under other panels.
-    pub fn restart_all(&mut self, cx: &mut Context, panels: &Panels) {
+    /// The votes so far were under other voter groups.
+    pub fn restart_all(&mut self, cx: &mut Context, voter_groups: &VoterGroups) {
         self.agreed.clear();
         std::mem::take(&mut self.open)
             .into_values()
-            .for_each(|(asker, poll)| self.restart(cx, panels, asker, poll));
+            .for_each(|(asker, poll)| self.restart(cx, voter_groups, asker, poll));
     }
 
     pub fn cancel(&mut self, is_gone: impl Fn(Asker) -> bool) {
@@ -78,7 +78,7 @@ impl Polls {
     pub fn voted(
         &mut self,
         cx: &mut Context,
-        panels: &Panels,
+        voter_groups: &VoterGroups,
         (from, helped, floor): (NodeId, u64, CutName),
         votes: Vec<Vote>,
     ) {
@@ -87,45 +87,54 @@ impl Polls {
         }
         for Vote { id, verdict } in votes {
             if let Some(poll) = self.agreed.get_mut(&id).filter(|poll| !poll.has_voted(from)) {
-                mend(cx, &mut self.outgoing, panels, poll, from, &verdict);
+                mend(cx, &mut self.outgoing, voter_groups, poll, from, &verdict);
                 poll.votes.push((from, floor, verdict));
-                if poll.votes.len() == panels.of(poll.lock).len() {
+                if poll.votes.len() == voter_groups.of(poll.lock).len() {
                     self.agreed.remove(&id);
                 }
             } else if let Some((asker, mut poll)) = self.open.remove(&id) {
                 if id < self.helped[&from].1 {
                     // Another vote may be from a process that has ended, whose successor never learned of it.
-                    self.restart(cx, panels, asker, poll);
+                    self.restart(cx, voter_groups, asker, poll);
                     continue;
                 } else if !poll.has_voted(from) {
                     poll.votes.push((from, floor, verdict));
                 }
-                self.review(cx, panels, id, asker, poll);
+                self.review(cx, voter_groups, id, asker, poll);
             }
         }
     }
 
-    fn review(&mut self, cx: &mut Context, panels: &Panels, id: RequestId, asker: Asker, mut poll: Poll) {
-        let decision = match poll.tally(cx.now(), panels.of(poll.lock), |node| cx.directory().is_up(node)) {
+    fn review(
+        &mut self,
+        cx: &mut Context,
+        voter_groups: &VoterGroups,
+        id: RequestId,
+        asker: Asker,
+        mut poll: Poll,
+    ) {
+        let decision = match poll
+            .tally(cx.now(), voter_groups.of(poll.lock), |node| cx.directory().is_up(node))
+        {
             Tally::Open if cx.now() > poll.began + GIVE_UP_AFTER => {
-                let silent = panels.of(poll.lock).iter().filter(|&&node| !poll.has_voted(node));
+                let silent = voter_groups.of(poll.lock).iter().filter(|&&node| !poll.has_voted(node));
                 let names = silent.map(|&node| cx.topology().node_name(node)).collect::<Vec<_>>().join(", ");
                 let reason = format!("no majority of a lock's nodes answers: there is no vote from {names}");
                 Decision::Failed(Error::Unavailable(reason))
             }
             Tally::Open => return drop(self.open.insert(id, (asker, poll))),
-            Tally::Amended => return self.restart(cx, panels, asker, poll),
-            Tally::No(ruling) => Decision::No(ruling),
-            Tally::Yes(legacy, floors) => {
+            Tally::Amended => return self.restart(cx, voter_groups, asker, poll),
+            Tally::No(lock_result) => Decision::No(lock_result),
+            Tally::Yes(handover, floors) => {
                 for (node, _, verdict) in &poll.votes {
-                    mend(cx, &mut self.outgoing, panels, &poll, *node, verdict);
+                    mend(cx, &mut self.outgoing, voter_groups, &poll, *node, verdict);
                 }
-                if poll.votes.len() < panels.of(poll.lock).len()
+                if poll.votes.len() < voter_groups.of(poll.lock).len()
                     && matches!(poll.question, Question::Tell { .. })
                 {
                     self.agreed.insert(id, poll);
                 }
-                Decision::Yes(legacy, floors)
+                Decision::Yes(handover, floors)
             }
         };
         self.decided.push((asker, decision));
@@ -138,12 +147,12 @@ impl Polls {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, panels: &Panels) {
+    pub fn tick(&mut self, cx: &mut Context, voter_groups: &VoterGroups) {
         for (id, (asker, mut poll)) in std::mem::take(&mut self.open) {
             if cx.now() > poll.asked + REPEAT_AFTER {
-                ask(cx, &mut self.outgoing, panels, id, &mut poll);
+                ask(cx, &mut self.outgoing, voter_groups, id, &mut poll);
             }
-            self.review(cx, panels, id, asker, poll);
+            self.review(cx, voter_groups, id, asker, poll);
         }
         self.agreed.retain(|_, poll| cx.now() < poll.asked + 5 * REPEAT_AFTER);
     }
@@ -152,13 +161,13 @@ impl Polls {
 fn ask(
     cx: &mut Context,
     outgoing: &mut BTreeMap<NodeId, Vec<Ask>>,
-    panels: &Panels,
+    voter_groups: &VoterGroups,
     id: RequestId,
     poll: &mut Poll,
 ) {
     let Poll { lock, session, ref question, .. } = *poll;
-    for &node in panels.of(lock).iter().filter(|&&node| !poll.has_voted(node)) {
-        let ask = Ask { id, panels: panels.checksum, lock, session, question: question.clone() };
+    for &node in voter_groups.of(lock).iter().filter(|&&node| !poll.has_voted(node)) {
+        let ask = Ask { id, voter_groups: voter_groups.checksum, lock, session, question: question.clone() };
         outgoing.entry(node).or_default().push(ask);
     }
     poll.asked = cx.now();
@@ -169,7 +178,7 @@ fn ask(
 fn mend(
     cx: &mut Context,
     outgoing: &mut BTreeMap<NodeId, Vec<Ask>>,
-    panels: &Panels,
+    voter_groups: &VoterGroups,
     poll: &Poll,
     node: NodeId,
     verdict: &Verdict,
@@ -178,7 +187,8 @@ fn mend(
         && !matches!(verdict, Verdict::Yes(_))
     {
         let (Poll { lock, session, .. }, question) = (poll, Question::Adopt(telling.clone()));
-        let ask = Ask { id: 0, panels: panels.checksum, lock: *lock, session: *session, question };
+        let ask =
+            Ask { id: 0, voter_groups: voter_groups.checksum, lock: *lock, session: *session, question };
         outgoing.entry(node).or_default().push(ask);
         cx.wake_now();
     }

@@ -1,4 +1,4 @@
-//! The claims that each connection has just asked for. A write need not ask their panels again, since no voter can have
+//! The claims that each connection has just asked for. A write need not ask their voter groups again, since no voter can have
 //! ended a hold that is so young. If the write is then held up, its session finds that out when it gives the claim up.
 
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ const YOUNG: Duration = Duration::from_millis(LEASE.as_millis() as u64 / 100);
 struct Want {
     version: Version,
     young_until: Now,
-    /// The panel makes the next holder's writes sort after this.
+    /// The voter group makes the next holder's writes sort after this.
     latest_write: Time,
 }
 

@@ -11,7 +11,7 @@ use plait_protocol::{Now, ms};
 const LINGER: Duration = ms(5000);
 /// A hold that nobody renews or contests expires after this.
 const ABANDONED: Duration = ms(600_000);
-/// A hold that has gone to another panel stays this long at most.
+/// A hold that has gone to another voter group stays this long at most.
 pub const HANDED_OVER: Duration = LEASE.saturating_mul(3);
 /// Past this many holds the voter agrees to no new ones.
 const MOST_HOLDS: usize = 4 << 20;
@@ -22,7 +22,7 @@ const MOST_CONFLICTS: usize = 16;
 struct Entry {
     hold: Hold,
     heard: Now,
-    /// It has expired, and stands in the way until the roundup with this number has found what it wrote.
+    /// It has expired, and stands in the way until the read barrier with this number has found what it wrote.
     settled_by: u64,
     /// The number of the proof that its hold waits for.
     proven_by: u64,
@@ -31,16 +31,16 @@ struct Entry {
 #[derive(Default)]
 pub struct Table {
     entries: BTreeMap<(LockId, SessionId), Entry>,
-    /// Those that may have passages.
+    /// Those that may have pending writes.
     passing: BTreeSet<(LockId, SessionId)>,
     /// Those on trees that are more than a share. Sharers need look at no others, however many they are.
     movers: BTreeSet<(LockId, SessionId)>,
     /// The time for which the node has run. A pause of its own expires nobody.
     pub clock: Now,
-    /// The number of the next roundup to begin, of the last that has ended, and of the last that is needed.
-    pub next_roundup: u64,
-    pub last_roundup: u64,
-    pub needed_roundup: u64,
+    /// The number of the next read barrier to begin, of the last that has ended, and of the last that is needed.
+    pub next_read_barrier: u64,
+    pub last_read_barrier: u64,
+    pub needed_read_barrier: u64,
     /// The number of the next proof to begin.
     pub next_proof: u64,
     /// The votes before its own, which it has not recovered, may have been on any lock.
@@ -109,14 +109,14 @@ impl Table {
                 self.note_mover((lock, session));
                 Verdict::NotYet
             }
-            Question::Check { granted, time, passage } if self.knows(lock, session, granted) => {
+            Question::Check { granted, time, pending_write } if self.knows(lock, session, granted) => {
                 let (clock, entry) = (self.clock, self.entry(lock, session));
                 if entry.hold.spans.is_empty() {
                     return Verdict::Unknown;
                 }
                 (entry.heard, entry.hold.time) = (clock, entry.hold.time.max(time));
-                passage.into_iter().for_each(|passage| self.pass(lock, session, passage));
-                Verdict::Yes(Legacy::default())
+                pending_write.into_iter().for_each(|pending_write| self.pass(lock, session, pending_write));
+                Verdict::Yes(Handover::default())
             }
             Question::Check { .. } => Verdict::Unknown,
             Question::Look(Tellers::All | Tellers::NotEarly) if self.misses_closes => Verdict::NotYet,
@@ -130,7 +130,7 @@ impl Table {
                 } else {
                     Proof::None
                 };
-                Verdict::Yes(Legacy { wrote, proof, ..Legacy::default() })
+                Verdict::Yes(Handover { wrote, proof, ..Handover::default() })
             }
             Question::Test(span) => self.test(lock, session, span),
         }
@@ -140,24 +140,25 @@ impl Table {
         match self.conflicts(lock, session, span) {
             conflicts if !conflicts.is_empty() => Verdict::Conflicts(conflicts),
             _ if lock.0 == LockKind::Name => self.vote(lock, session, Question::Look(Tellers::InReach)),
-            _ => Verdict::Yes(Legacy::default()),
+            _ => Verdict::Yes(Handover::default()),
         }
     }
 
-    fn pass(&mut self, lock: LockId, session: SessionId, passage: Passage) {
+    fn pass(&mut self, lock: LockId, session: SessionId, pending_write: PendingWrite) {
         self.passing.insert((lock, session));
-        let Hold { passages, passed, .. } = &mut self.entry(lock, session).hold;
-        *passed = passage.last.max(*passed);
-        match passages.iter_mut().find(|known| known.process == passage.process) {
+        let Hold { pending_writes, passed, .. } = &mut self.entry(lock, session).hold;
+        *passed = pending_write.last.max(*passed);
+        match pending_writes.iter_mut().find(|known| known.process == pending_write.process) {
             Some(known) => {
-                (known.number, known.last) = (known.number.max(passage.number), known.last.max(passage.last))
+                (known.number, known.last) =
+                    (known.number.max(pending_write.number), known.last.max(pending_write.last))
             }
-            None => passages.push(passage),
+            None => pending_writes.push(pending_write),
         }
     }
 
-    /// Forgets the passages whose writes are no longer on their way.
-    pub fn settle(&mut self, is_settled: impl Fn(&Passage) -> bool) {
+    /// Forgets the pending writes whose writes are no longer on their way.
+    pub fn settle(&mut self, is_settled: impl Fn(&PendingWrite) -> bool) {
         for key in std::mem::take(&mut self.passing) {
             if self.settle_one(key, &is_settled) {
                 self.passing.insert(key);
@@ -166,25 +167,27 @@ impl Table {
     }
 
     /// Whether any are left.
-    fn settle_one(&mut self, key: (LockId, SessionId), is_settled: impl Fn(&Passage) -> bool) -> bool {
+    fn settle_one(&mut self, key: (LockId, SessionId), is_settled: impl Fn(&PendingWrite) -> bool) -> bool {
         let Some(Entry { hold, .. }) = self.entries.get_mut(&key) else { return false };
-        let has_settled = hold.passages.extract_if(.., |passage| is_settled(passage)).count() > 0;
-        let are_left = !hold.passages.is_empty();
+        let has_settled =
+            hold.pending_writes.extract_if(.., |pending_write| is_settled(pending_write)).count() > 0;
+        let are_left = !hold.pending_writes.is_empty();
         if has_settled && hold.spans.is_empty() {
             self.lose_track(key);
         }
         are_left
     }
 
-    /// The hold has ended, and only a roundup can find its last writes.
+    /// The hold has ended, and only a read barrier can find its last writes.
     fn lose_track(&mut self, (lock, session): (LockId, SessionId)) {
-        let (roundup, number, entry) = (self.next_roundup, self.next_proof, self.entry(lock, session));
-        entry.settled_by = roundup;
+        let (read_barrier, number, entry) =
+            (self.next_read_barrier, self.next_proof, self.entry(lock, session));
+        entry.settled_by = read_barrier;
         // A creator succeeds only with its release, which says where it wrote.
         if lock.0.is_on_file() {
             entry.need(if entry.hold.is_early { Proof::All } else { Proof::Acknowledged }, number);
         }
-        self.needed_roundup = roundup;
+        self.needed_read_barrier = read_barrier;
     }
 
     /// The floor has what the proof with this number found.
@@ -206,8 +209,8 @@ impl Table {
     /// The home nodes and processes for whose word ended holds wait.
     pub fn awaited(&self) -> BTreeSet<(NodeId, u64)> {
         let holds = self.passing.iter().filter_map(|key| Some(&self.entries.get(key)?.hold));
-        let passages = holds.filter(|hold| hold.spans.is_empty()).flat_map(|hold| &hold.passages);
-        passages.map(|passage| (passage.home, passage.process)).collect()
+        let pending_writes = holds.filter(|hold| hold.spans.is_empty()).flat_map(|hold| &hold.pending_writes);
+        pending_writes.map(|pending_write| (pending_write.home, pending_write.process)).collect()
     }
 
     fn conflicts(&self, lock: LockId, session: SessionId, want: Span) -> Vec<Conflict> {
@@ -229,7 +232,7 @@ impl Table {
     fn tell(&mut self, lock: LockId, session: SessionId, telling: Telling) -> Verdict {
         let Telling { version, granted, held, want, wrote, unasked_until, saved, is_early, closing, .. } =
             telling;
-        self.settle_one((lock, session), |passage| passage.last <= saved);
+        self.settle_one((lock, session), |pending_write| pending_write.last <= saved);
         let is_known = granted.is_none_or(|granted| self.knows(lock, session, granted));
         let is_new = !self.entries.contains_key(&(lock, session));
         if is_new && self.entries.len() >= MOST_HOLDS {
@@ -238,7 +241,7 @@ impl Table {
         let verdict = match want {
             _ if !is_known => Verdict::Unknown,
             Some(want) => self.judge(lock, session, want),
-            None => Verdict::Yes(Legacy::default()),
+            None => Verdict::Yes(Handover::default()),
         };
         if is_new
             && granted.is_none()
@@ -290,23 +293,23 @@ impl Table {
         let all = || self.rivals(lock, want).map(|(_, entry)| entry);
         // A creation also stands for a look.
         if (self.misses_closes && (lock.0, want) == (LockKind::Name, Span::CREATION))
-            || all().any(|entry| entry.is_unsettled(self.last_roundup))
+            || all().any(|entry| entry.is_unsettled(self.last_read_barrier))
         {
             return Verdict::NotYet;
         }
         let tellers = lock.0.tellers(want);
         let proof = if tellers == Tellers::Proven { self.proof_for(all()) } else { Proof::None };
-        let mut legacy = Legacy { proof, ..Legacy::default() };
+        let mut handover = Handover { proof, ..Handover::default() };
         for (other, Entry { hold, heard, .. }) in
             self.rivals(lock, want).filter(|(other, _)| *other != session)
         {
             let is_awaited = tellers != Tellers::NotEarly || !hold.is_early || hold.was_alone;
-            legacy.wrote.extend(hold.wrote.filter(|_| is_awaited));
-            legacy.time = legacy.time.max(hold.time);
+            handover.wrote.extend(hold.wrote.filter(|_| is_awaited));
+            handover.time = handover.time.max(hold.time);
             let expired = hold.expired.filter(|_| self.clock < *heard + ABANDONED);
-            legacy.expired.extend(expired.map(|version| (other, version)));
+            handover.expired.extend(expired.map(|version| (other, version)));
         }
-        Verdict::Yes(legacy)
+        Verdict::Yes(handover)
     }
 
     fn adopt(&mut self, lock: LockId, session: SessionId, telling: Telling) {
@@ -338,8 +341,8 @@ impl Table {
 
     /// Takes over what another voter knows.
     pub fn merge(&mut self, lock: LockId, session: SessionId, mut theirs: Hold) {
-        let ours = std::mem::take(&mut self.entry(lock, session).hold.passages);
-        let passages = [ours, std::mem::take(&mut theirs.passages)].concat();
+        let ours = std::mem::take(&mut self.entry(lock, session).hold.pending_writes);
+        let pending_writes = [ours, std::mem::take(&mut theirs.pending_writes)].concat();
         let (clock, number, entry) = (self.clock, self.next_proof, self.entry(lock, session));
         let proof = entry.hold.proof.max(theirs.proof);
         let (hold, heard) = (&mut entry.hold, &mut entry.heard);
@@ -355,7 +358,7 @@ impl Table {
         }
         entry.need(proof, number);
         self.note_mover((lock, session));
-        passages.into_iter().for_each(|passage| self.pass(lock, session, passage));
+        pending_writes.into_iter().for_each(|pending_write| self.pass(lock, session, pending_write));
     }
 
     /// Vouches no more for the holds that may have expired elsewhere. They still stand in others' way for a lease.
@@ -369,7 +372,7 @@ impl Table {
     /// Keeps of these locks only what earlier holders wrote.
     pub fn give_away(&mut self, is_theirs: impl Fn(LockId) -> bool) {
         for (_, Entry { hold, .. }) in self.entries.iter_mut().filter(|((lock, _), _)| is_theirs(*lock)) {
-            (hold.grants, hold.spans, hold.passages) = Default::default();
+            (hold.grants, hold.spans, hold.pending_writes) = Default::default();
         }
     }
 
@@ -398,12 +401,12 @@ impl Table {
             entry.hold.wrote.take_if(|wrote| floor.contains(*wrote));
             let is_hopeless = |wrote: &mut _| silence > ABANDONED || (silence > LINGER && is_gone(*wrote));
             if entry.hold.wrote.take_if(is_hopeless).is_some() {
-                // It may never be published. A roundup can tell that from a long backlog.
+                // It may never be published. A read barrier can tell that from a long backlog.
                 entry.need(Proof::All, self.next_proof);
             }
             let Hold { spans, wrote, proof, .. } = &entry.hold;
             let is_unsettled =
-                wrote.is_some() || *proof != Proof::None || entry.is_unsettled(self.last_roundup);
+                wrote.is_some() || *proof != Proof::None || entry.is_unsettled(self.last_read_barrier);
             if !spans.is_empty() || is_unsettled || silence < LINGER {
                 return true;
             }
@@ -418,8 +421,9 @@ impl Table {
 
 impl Entry {
     /// Whether it has ended with writes that the voter's floor may lack.
-    fn is_unsettled(&self, last_roundup: u64) -> bool {
-        self.settled_by > last_roundup || (self.hold.spans.is_empty() && !self.hold.passages.is_empty())
+    fn is_unsettled(&self, last_read_barrier: u64) -> bool {
+        self.settled_by > last_read_barrier
+            || (self.hold.spans.is_empty() && !self.hold.pending_writes.is_empty())
     }
 
     fn need(&mut self, proof: Proof, number: u64) {

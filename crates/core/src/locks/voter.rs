@@ -2,22 +2,22 @@
 //! what they have granted, and finds a cut with all that earlier holders wrote. It does so once it is a witness, or
 //! when it is first asked.
 //!
-//! That roundup does without nodes that are down, so that removals and renames go on. Look-ups need all machines but one.
+//! That read barrier does without nodes that are down, so that removals and renames go on. Look-ups need all machines but one.
 //! Where it may have missed a holder's write, votes ask for a [`Proof`] with each grant, until the voter has finished one of its own.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use plait_model::status::Testimony;
+use plait_model::status::WitnessState;
 use plait_model::{Cut, CutName, NodeId, Position, SessionId};
 use plait_protocol::wire::locks::*;
 use plait_protocol::wire::peer::{Channel, Message, RequestId};
 use plait_protocol::{Now, ms};
 
-use super::panels::Panels;
 use super::recovery::Recovery;
 use super::table::{HANDED_OVER, Table};
-use crate::lane::roundup::Roundup;
+use super::voter_groups::VoterGroups;
+use crate::lane::read_barrier::ReadBarrier;
 use crate::round::voter::Voter;
 use crate::state::context::Context;
 use crate::state::pace::Every;
@@ -25,15 +25,15 @@ use crate::state::pace::Every;
 enum Phase {
     Unasked,
     Recovering(Recovery),
-    /// From the end of the roundup with this number.
+    /// From the end of the read barrier with this number.
     Voting(u64),
 }
 
 pub struct LockVoter {
     phase: Phase,
     table: Table,
-    /// The panels under which it last voted, until it votes under the present ones.
-    former: Option<Arc<Panels>>,
+    /// The voter groups under which it last voted, until it votes under the present ones.
+    former: Option<Arc<VoterGroups>>,
     /// Their size, until all nodes do.
     former_size: Option<usize>,
     last_left: Option<Former>,
@@ -44,10 +44,10 @@ pub struct LockVoter {
     helping: BTreeMap<NodeId, RequestId>,
     /// What it was asked before it could vote.
     waiting: Vec<(NodeId, Vec<Ask>)>,
-    /// What home nodes have said meanwhile of their passages, which those asks may name.
+    /// What home nodes have said meanwhile of their pending writes, which those asks may name.
     settled_meanwhile: BTreeMap<u64, u64>,
-    pub roundup: Option<Roundup>,
-    pub proof: Option<Roundup>,
+    pub read_barrier: Option<ReadBarrier>,
+    pub proof: Option<ReadBarrier>,
     floor: Option<(CutName, Arc<Cut>)>,
     /// The floor trails the published cut by a second or two, so that nearly every view covers it.
     next_floor: Option<(CutName, Arc<Cut>)>,
@@ -63,13 +63,15 @@ fn may_hide_a_close(cx: &Context, voter: &Voter, is_silent: impl Fn(NodeId) -> b
 
 /// Whether the silent nodes are on more than one machine.
 pub fn are_two_silent(cx: &Context, is_silent: impl Fn(NodeId) -> bool) -> bool {
-    !cx.site().hiding(|node| if is_silent(node) { Testimony::Silent } else { Testimony::Witness }).is_empty()
+    !cx.site()
+        .hiding(|node| if is_silent(node) { WitnessState::Silent } else { WitnessState::Witness })
+        .is_empty()
 }
 
 impl LockVoter {
     pub fn new(cx: &Context) -> Self {
         let (mut table, helping, waiting, sweeping): (Table, _, _, _) = Default::default();
-        (table.next_roundup, table.has_lapse, table.misses_closes) = (1, true, true);
+        (table.next_read_barrier, table.has_lapse, table.misses_closes) = (1, true, true);
         Self {
             phase: Phase::Unasked,
             table,
@@ -81,7 +83,7 @@ impl LockVoter {
             helping,
             waiting,
             settled_meanwhile: BTreeMap::new(),
-            roundup: None,
+            read_barrier: None,
             proof: None,
             floor: None,
             next_floor: None,
@@ -91,7 +93,7 @@ impl LockVoter {
     }
 
     fn is_voting(&self) -> bool {
-        matches!(self.phase, Phase::Voting(from) if from <= self.table.last_roundup)
+        matches!(self.phase, Phase::Voting(from) if from <= self.table.last_read_barrier)
     }
 
     /// Its floor, once that has all that was closed before it began to vote.
@@ -103,11 +105,12 @@ impl LockVoter {
         matches!(self.phase, Phase::Voting(_))
     }
 
-    pub fn leave(&mut self, cx: &mut Context, panels: Arc<Panels>) {
+    pub fn leave(&mut self, cx: &mut Context, voter_groups: Arc<VoterGroups>) {
         if self.has_recovered() {
-            self.former_size = Some(self.former_size.map_or(panels.size(), |size| size.min(panels.size())));
-            self.last_left = Some(panels.as_former());
-            self.former = Some(panels);
+            self.former_size =
+                Some(self.former_size.map_or(voter_groups.size(), |size| size.min(voter_groups.size())));
+            self.last_left = Some(voter_groups.as_former());
+            self.former = Some(voter_groups);
         }
         self.phase = Phase::Unasked;
         // The holds that it has may soon be nowhere else.
@@ -121,9 +124,9 @@ impl LockVoter {
         cx.wake_now();
     }
 
-    pub fn asked(&mut self, cx: &mut Context, panels: &Panels, from: NodeId, mut asks: Vec<Ask>) {
+    pub fn asked(&mut self, cx: &mut Context, voter_groups: &VoterGroups, from: NodeId, mut asks: Vec<Ask>) {
         const MOST_WAITING: usize = 1024;
-        asks.retain(|ask| ask.panels == panels.checksum);
+        asks.retain(|ask| ask.voter_groups == voter_groups.checksum);
         if matches!(self.phase, Phase::Unasked) {
             self.recover(cx);
         }
@@ -134,17 +137,17 @@ impl LockVoter {
             |ask: Ask| Vote { id: ask.id, verdict: self.table.vote(ask.lock, ask.session, ask.question) };
         let votes = asks.into_iter().map(vote).collect();
         cx.send(from, Message::Locks(LockMessage::Votes { helped: self.helped, floor: *floor, votes }));
-        if self.table.needed_roundup > self.table.last_roundup {
+        if self.table.needed_read_barrier > self.table.last_read_barrier {
             cx.wake_now();
         }
     }
 
-    pub fn help(&mut self, cx: &mut Context, panels: &Panels, to: NodeId, id: RequestId) {
+    pub fn help(&mut self, cx: &mut Context, voter_groups: &VoterGroups, to: NodeId, id: RequestId) {
         if self.helping.insert(to, id) != Some(id) {
             self.helped = self.helped.wrapping_add(1);
         }
-        // With what they wrote, since its roundup misses a write whose two disks are cut off.
-        let theirs = self.table.holds().filter(|(lock, ..)| panels.of(*lock).contains(&to));
+        // With what they wrote, since its read barrier misses a write whose two disks are cut off.
+        let theirs = self.table.holds().filter(|(lock, ..)| voter_groups.of(*lock).contains(&to));
         let holds: Vec<_> = theirs.map(|(lock, session, hold)| (lock, session, hold.clone())).collect();
         let experience = match (&self.phase, &self.former) {
             (Phase::Voting(_), _) => Experience::Present,
@@ -159,12 +162,12 @@ impl LockVoter {
 
     pub fn helped(
         &mut self,
-        panels: &Panels,
+        voter_groups: &VoterGroups,
         answer: (NodeId, RequestId, Memory),
         holds: Vec<(LockId, SessionId, Hold)>,
     ) {
         if let Phase::Recovering(recovery) = &mut self.phase
-            && recovery.note(panels, answer, &holds)
+            && recovery.note(voter_groups, answer, &holds)
         {
             holds.into_iter().for_each(|(lock, session, hold)| self.table.merge(lock, session, hold));
         }
@@ -174,18 +177,18 @@ impl LockVoter {
         if !self.waiting.is_empty() {
             self.settled_meanwhile.entry(process).and_modify(|it| *it = below.max(*it)).or_insert(below);
         }
-        self.table.settle(|passage| passage.process == process && passage.number < below);
-        if self.table.needed_roundup > self.table.last_roundup {
+        self.table.settle(|pending_write| pending_write.process == process && pending_write.number < below);
+        if self.table.needed_read_barrier > self.table.last_read_barrier {
             cx.wake_now();
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, panels: &Panels, voter: &mut Voter) {
+    pub fn advance(&mut self, cx: &mut Context, voter_groups: &VoterGroups, voter: &mut Voter) {
         if let Phase::Recovering(recovery) = &mut self.phase
             && recovery.advance(
                 cx,
                 (&voter.absences, &self.helping),
-                panels,
+                voter_groups,
                 self.former.as_deref(),
                 self.table.clock,
             )
@@ -193,34 +196,35 @@ impl LockVoter {
             // It has heard nothing of those that now fall to others, who may yet ask for them.
             let former = self.former.as_deref();
             self.table.doubt(|hold| {
-                !panels.of(hold.0).contains(&cx.me()) || recovery.is_sure(panels, former, hold)
+                !voter_groups.of(hold.0).contains(&cx.me()) || recovery.is_sure(voter_groups, former, hold)
             });
             self.recovered = self.table.clock;
-            self.table.needed_roundup = self.table.next_roundup;
+            self.table.needed_read_barrier = self.table.next_read_barrier;
             (self.table.has_lapse, self.proof) =
-                (!recovery.is_whole(cx.me(), panels, self.former.as_deref()), None);
+                (!recovery.is_whole(cx.me(), voter_groups, self.former.as_deref()), None);
             self.table.misses_closes &= self.table.has_lapse;
             self.prove(cx);
-            (self.phase, self.former) = (Phase::Voting(self.table.next_roundup), None);
+            (self.phase, self.former) = (Phase::Voting(self.table.next_read_barrier), None);
         }
         if self.proof.take_if(|proof| proof.advance(cx, voter)).is_some() {
             self.table.proven(self.table.next_proof - 1);
             (self.floor, self.next_floor) = (cx.cuts().published.clone(), None);
         }
-        if let Some(roundup) = self.roundup.take_if(|roundup| roundup.advance(cx, voter)) {
-            self.table.misses_closes &= may_hide_a_close(cx, voter, |node| roundup.did_without(node));
-            self.table.last_roundup = self.table.next_roundup - 1;
+        if let Some(read_barrier) = self.read_barrier.take_if(|read_barrier| read_barrier.advance(cx, voter))
+        {
+            self.table.misses_closes &= may_hide_a_close(cx, voter, |node| read_barrier.did_without(node));
+            self.table.last_read_barrier = self.table.next_read_barrier - 1;
             (self.floor, self.next_floor) = (cx.cuts().published.clone(), None);
             for (from, asks) in std::mem::take(&mut self.waiting) {
-                self.asked(cx, panels, from, asks);
+                self.asked(cx, voter_groups, from, asks);
             }
             for (process, below) in std::mem::take(&mut self.settled_meanwhile) {
                 self.settled(cx, process, below);
             }
         }
-        if self.roundup.is_none() && self.table.needed_roundup > self.table.last_roundup {
-            self.table.next_roundup += 1;
-            self.roundup = Some(Roundup::lenient(cx));
+        if self.read_barrier.is_none() && self.table.needed_read_barrier > self.table.last_read_barrier {
+            self.table.next_read_barrier += 1;
+            self.read_barrier = Some(ReadBarrier::lenient(cx));
         }
     }
 
@@ -228,11 +232,11 @@ impl LockVoter {
         let needed = self.table.needed_proof();
         if self.proof.is_none() && needed != Proof::None {
             self.table.next_proof += 1;
-            self.proof = Some(Roundup::proving(cx, None, needed));
+            self.proof = Some(ReadBarrier::proving(cx, None, needed));
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, panels: &Panels, voter: &Voter) {
+    pub fn tick(&mut self, cx: &mut Context, voter_groups: &VoterGroups, voter: &Voter) {
         self.table.clock += (cx.now() - std::mem::replace(&mut self.ticked, cx.now())).min(ms(250));
         if matches!(self.phase, Phase::Unasked) && voter.is_witness(cx) && cx.is_caught_up() {
             // The next node may stop before any holder asks.
@@ -240,40 +244,41 @@ impl LockVoter {
         }
         if self.table.misses_closes
             && self.is_voting()
-            && self.roundup.is_none()
+            && self.read_barrier.is_none()
             && !may_hide_a_close(cx, voter, |node| !cx.directory().is_up(node))
         {
-            self.table.needed_roundup = self.table.next_roundup;
+            self.table.needed_read_barrier = self.table.next_read_barrier;
         }
         if self.is_voting() && self.sweeping.due(cx.now(), ms(1000)) {
             let next = std::mem::replace(&mut self.next_floor, cx.cuts().published.clone());
             self.floor = next.or(self.floor.take());
-            // Others may yet ask which holds have ended under the former panels.
-            let is_ours = |lock| self.former_size.is_some() || panels.of(lock).contains(&cx.me());
+            // Others may yet ask which holds have ended under the former voter groups.
+            let is_ours = |lock| self.former_size.is_some() || voter_groups.of(lock).contains(&cx.me());
             let knows_all = voter.is_quorate(cx) && voter.has_recalled_all();
             let published = cx.cuts().published.as_ref().filter(|_| knows_all);
             let is_gone = |at: Position| published.is_some_and(|(_, cut)| cx.is_gone(cut, (at.lane, at.end)));
             self.floor.iter().for_each(|(_, cut)| self.table.sweep(cut, is_ours, is_gone));
-            self.table.settle(|passage| cx.topology().member(passage.home).is_none());
+            self.table.settle(|pending_write| cx.topology().member(pending_write.home).is_none());
             for (home, process) in self.table.awaited() {
                 cx.send(home, Message::Locks(LockMessage::Settle { process }));
             }
             self.prove(cx);
-            self.end_transition(cx, panels);
+            self.end_transition(cx, voter_groups);
         }
     }
 
-    /// It stops speaking for the holds that have gone to other panels, since it would not hear of their end.
-    fn end_transition(&mut self, cx: &Context, panels: &Panels) {
+    /// It stops speaking for the holds that have gone to other voter groups, since it would not hear of their end.
+    fn end_transition(&mut self, cx: &Context, voter_groups: &VoterGroups) {
         let needs_no_help = |node| {
-            let card = cx.directory().listings().get(&node).map(|listing| &listing.card);
-            card.is_some_and(|card| card.has_votes && card.topology == cx.topology_stamp())
-                || (cx.directory().has_card(node) && !cx.directory().is_up(node))
+            let node_report = cx.directory().listings().get(&node).map(|listing| &listing.node_report);
+            node_report.is_some_and(|node_report| {
+                node_report.has_votes && node_report.topology == cx.topology_stamp()
+            }) || (cx.directory().has_node_report(node) && !cx.directory().is_up(node))
         };
         let is_over =
             |_: &mut _| self.table.clock > self.recovered + HANDED_OVER || cx.members().all(needs_no_help);
         if self.former_size.take_if(is_over).is_some() {
-            self.table.give_away(|lock| !panels.of(lock).contains(&cx.me()));
+            self.table.give_away(|lock| !voter_groups.of(lock).contains(&cx.me()));
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use plait_model::disk::{Job, Notes};
-use plait_model::status::Testimony;
+use plait_model::status::WitnessState;
 use plait_model::{Cut, LaneId, NodeId, Offset, Position};
 use plait_protocol::Now;
 use plait_protocol::wire::locks::{Ask, LockMessage, Question};
@@ -136,7 +136,7 @@ impl Absences {
             self.notes.entry(node).or_insert(Note::Due(ends));
         }
         for node in self.notes.keys().copied().collect::<Vec<_>>() {
-            let is_back = is_witness && cx.testimony(node) != Testimony::Silent;
+            let is_back = is_witness && cx.witness_state(node) != WitnessState::Silent;
             let is_over = is_back || has_new_doubt || cx.topology().is_removed(node);
             match &self.notes[&node] {
                 Note::Outdated(_) | Note::Due(_) if is_over => drop(self.notes.remove(&node)),

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use plait_model::topology::Site;
 use plait_model::{NodeId, SiteId};
 use plait_protocol::wire::peer::Message;
-use plait_protocol::wire::roundup::Roundup;
+use plait_protocol::wire::read_barrier::ReadBarrier;
 
 use super::voter::Voter;
 use crate::state::context::Context;
@@ -36,7 +36,7 @@ impl Arbiter {
         };
         let is_added = site.nodes.iter().skip(listed).any(|it| it.number == from.number);
         if is_added && *self.certified.entry(from).or_insert(process) == process {
-            cx.send(from, Message::Roundup(Roundup::Certified { process }));
+            cx.send(from, Message::ReadBarrier(ReadBarrier::Certified { process }));
         }
     }
 
@@ -59,11 +59,11 @@ impl Arbiter {
         if !is_needed || !self.asking.due(cx.now(), cx.pace().suspicion) {
             return;
         }
-        let has_data = |node| cx.directory().listings().get(&node).is_some_and(|it| it.card.has_data);
+        let has_data = |node| cx.directory().listings().get(&node).is_some_and(|it| it.node_report.has_data);
         let arbiter = arbiter_of(cx, cx.me().site).filter(|_| cx.members().any(has_data));
         let nodes = arbiter.into_iter().flat_map(Site::member_ids).filter(|it| !self.certifiers.contains(it));
         for node in nodes.collect::<Vec<_>>() {
-            cx.send(node, Message::Roundup(Roundup::Certify { process: cx.incarnation() }));
+            cx.send(node, Message::ReadBarrier(ReadBarrier::Certify { process: cx.incarnation() }));
         }
     }
 }

@@ -2,10 +2,10 @@
 
 pub mod absences;
 pub mod arbiter;
-pub mod briefings;
+pub mod directory_requests;
 pub mod echoes;
-mod impasse;
 mod probes;
 pub mod relay;
 pub mod topologies;
 pub mod voter;
+mod witness_wait;

@@ -7,7 +7,7 @@ use plait_model::access::{Policy, Setters};
 use plait_model::topology::{ZoneId, room_needed, usable_room};
 use plait_model::{NodeId, Topology};
 use plait_protocol::wire::access::Notice;
-use plait_protocol::wire::peer::{Message, Tidings};
+use plait_protocol::wire::peer::{Message, TopologyUpdate};
 use plait_protocol::{Now, ms};
 
 use crate::state::context::{Context, stamp};
@@ -31,10 +31,15 @@ pub struct Topologies {
 
 /// A node that has not caught up has only its file. That may come from a stale deployment directory, and give it the
 /// number of another, or have changes that nobody has confirmed.
-fn check(cx: &Context, from: NodeId, tidings: &Tidings, is_introduction: bool) -> Result<(), String> {
-    let (old, new) = (cx.cluster_topology(), &tidings.topology);
+fn check(
+    cx: &Context,
+    from: NodeId,
+    topology_update: &TopologyUpdate,
+    is_introduction: bool,
+) -> Result<(), String> {
+    let (old, new) = (cx.cluster_topology(), &topology_update.topology);
     if let Some(setter) =
-        tidings.setter.as_ref().filter(|it| from.site != cx.me().site && it.is_revoked(cx.policy()))
+        topology_update.setter.as_ref().filter(|it| from.site != cx.me().site && it.is_revoked(cx.policy()))
     {
         return Err(format!("{} set it, with credentials that are revoked", setter.name));
     }
@@ -46,12 +51,12 @@ fn check(cx: &Context, from: NodeId, tidings: &Tidings, is_introduction: bool) -
     } else if is_introduction && destroys && old.member(from).is_none() {
         Err("only `plait admin` can remove, retire or give up anything".into())
     } else if let Some(heard) =
-        tidings.heard.as_ref().filter(|_| is_introduction && old.member(from).is_none())
+        topology_update.heard.as_ref().filter(|_| is_introduction && old.member(from).is_none())
         && old.joined_in(new).any(|it| !heard.contains(&it))
     {
         // Members that are not installed yet would count against every majority.
         Err("it waits for all of the nodes that it adds, or for `plait admin apply`".into())
-    } else if is_introduction && old.site(from.site).is_none() && is_too_small(cx, from, tidings) {
+    } else if is_introduction && old.site(from.site).is_none() && is_too_small(cx, from, topology_update) {
         Err("its new site may be too small for all the data; `plait admin apply` checks that".into())
     } else {
         Ok(())
@@ -59,7 +64,11 @@ fn check(cx: &Context, from: NodeId, tidings: &Tidings, is_introduction: bool) -
 }
 
 /// It takes each site's disks to be like the one that it knows.
-fn is_too_small(cx: &Context, from: NodeId, Tidings { topology, disk_bytes, .. }: &Tidings) -> bool {
+fn is_too_small(
+    cx: &Context,
+    from: NodeId,
+    TopologyUpdate { topology, disk_bytes, .. }: &TopologyUpdate,
+) -> bool {
     let written: u64 = cx.cuts().known.lanes.iter().map(|(_, it)| it.upto).sum();
     let own: u64 = cx.disk().held.values().map(|it| it.bytes()).sum();
     let held = (2.0 * written as f64 * (1.0 - cx.disk().space().freed as f64 / own.max(1) as f64)) as u64;
@@ -71,7 +80,7 @@ fn is_too_small(cx: &Context, from: NodeId, Tidings { topology, disk_bytes, .. }
 }
 
 /// A stale deployment directory can give this node a topology that lacks a placement, and that no other can replace.
-fn note_placed(cx: &mut Context, from: NodeId, Tidings { topology, setter, .. }: &Tidings) {
+fn note_placed(cx: &mut Context, from: NodeId, TopologyUpdate { topology, setter, .. }: &TopologyUpdate) {
     if cx.cluster_topology().member(from).is_some()
         && !setter.as_ref().is_some_and(|it| it.is_revoked(cx.policy()))
     {
@@ -107,17 +116,19 @@ impl Topologies {
     pub fn screen(&mut self, cx: &mut Context, from: NodeId, message: Message) -> Option<Message> {
         match message {
             // The node of the main zone judges them.
-            Message::Topology(tidings) | Message::Introduction(tidings) if cx.zone().is_placed() => {
-                if from == cx.me() && stamp(&tidings.topology) > cx.topology_stamp() {
-                    cx.set_topology(tidings.topology);
+            Message::Topology(topology_update) | Message::Introduction(topology_update)
+                if cx.zone().is_placed() =>
+            {
+                if from == cx.me() && stamp(&topology_update.topology) > cx.topology_stamp() {
+                    cx.set_topology(topology_update.topology);
                 }
             }
             // A node that is not listed yet may introduce itself. One that has been removed has no say.
-            Message::Topology(tidings) if !cx.cluster_topology().is_removed(from) => {
-                self.offered(cx, from, tidings, false)
+            Message::Topology(topology_update) if !cx.cluster_topology().is_removed(from) => {
+                self.offered(cx, from, topology_update, false)
             }
-            Message::Introduction(tidings) if !cx.cluster_topology().is_removed(from) => {
-                self.offered(cx, from, tidings, true)
+            Message::Introduction(topology_update) if !cx.cluster_topology().is_removed(from) => {
+                self.offered(cx, from, topology_update, true)
             }
             Message::Access(_) if cx.policy_topology().member(from).is_some() => return Some(message),
             _ if cx.topology().member(from).is_none() => self.heard_a_stranger(cx, from),
@@ -126,18 +137,24 @@ impl Topologies {
         None
     }
 
-    fn offered(&mut self, cx: &mut Context, from: NodeId, tidings: Box<Tidings>, is_introduction: bool) {
-        note_placed(cx, from, &tidings);
-        let theirs = stamp(&tidings.topology);
+    fn offered(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        topology_update: Box<TopologyUpdate>,
+        is_introduction: bool,
+    ) {
+        note_placed(cx, from, &topology_update);
+        let theirs = stamp(&topology_update.topology);
         if theirs <= cx.topology_stamp() {
             return cx.share_topology(from, theirs);
-        } else if let Err(reason) = check(cx, from, &tidings, is_introduction) {
+        } else if let Err(reason) = check(cx, from, &topology_update, is_introduction) {
             if self.warning.due(cx.now(), WARN_EVERY) {
                 tracing::warn!(%from, version = theirs.0, "refused a topology: {reason}");
             }
             return;
         }
-        let Tidings { topology, setter, .. } = *tidings;
+        let TopologyUpdate { topology, setter, .. } = *topology_update;
         if let Some(setter) = setter {
             let policy = Policy { setters: Setters::one(theirs, setter), ..Policy::default() };
             cx.send(cx.me(), Message::Access(Box::new(Notice::Policy(policy.into()))));
@@ -171,8 +188,9 @@ impl Topologies {
         } else if let Some((last, _)) = &self.last {
             if !self.is_mute && self.parting.due(cx.now(), INTRODUCE_EVERY) {
                 let others: Vec<_> = cx.members().filter(|&node| node != cx.me()).collect();
-                let tidings = Box::new(Tidings { topology: last.clone(), ..Tidings::default() });
-                others.into_iter().for_each(|node| cx.send(node, Message::Topology(tidings.clone())));
+                let topology_update =
+                    Box::new(TopologyUpdate { topology: last.clone(), ..TopologyUpdate::default() });
+                others.into_iter().for_each(|node| cx.send(node, Message::Topology(topology_update.clone())));
             }
         } else if !is_quorate || is_cutter {
             // The others may not know that this node has been added, or it that it has been removed. And one that

@@ -10,15 +10,15 @@ use plait_model::ids::later;
 use plait_model::{Cut, CutName, LaneId, LogId, NodeId, Offset, Time};
 use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::floor::Checked;
-use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::peer::{CutterCall, Message};
+use plait_protocol::wire::read_barrier::DoubtId;
 use plait_protocol::wire::round::*;
-use plait_protocol::wire::roundup::DoubtId;
 use plait_protocol::{Error, Now};
 
 use super::absences::Absences;
 use super::echoes::Echoes;
-use super::impasse::Impasse;
 use super::probes::{Outcome, Probes};
+use super::witness_wait::WitnessWait;
 use crate::state::context::Context;
 
 /// No cutter's term. The stored cut has it until a disk that was empty has caught up, since a site that waits
@@ -58,7 +58,7 @@ struct Followed {
     waiting: bool,
     recalled_all: bool,
     heard: Now,
-    card_sent: Option<Arc<Card>>,
+    node_report_sent: Option<Arc<NodeReport>>,
     echoes: Echoes,
     stranded: Vec<(LaneId, LogId)>,
 }
@@ -67,7 +67,7 @@ struct Followed {
 pub struct Progress {
     pub offers: Vec<Offer>,
     pub indexed: Option<Vec<(LaneId, Offset)>>,
-    pub card: Card,
+    pub node_report: NodeReport,
     pub tails: Vec<(LaneId, Offset)>,
     pub checked: Checked,
 }
@@ -109,9 +109,9 @@ pub struct Voter {
     /// It is sure to have all that was published before this.
     informed_at: Option<Now>,
     pub site_topology: TopologyStamp,
-    /// The last round in which the site had hollow copies, until a later one has none.
-    hollow_in: Option<CutName>,
-    impasse: Impasse,
+    /// The last round in which the site had metadata-only copies, until a later one has none.
+    metadata_only_in: Option<CutName>,
+    witness_wait: WitnessWait,
     pub absences: Absences,
     /// The doubt that the node's notes have excused. It still counts where an operator would destroy something.
     pub excused: Option<DoubtId>,
@@ -146,8 +146,8 @@ impl Voter {
             current_at: cx.now(),
             informed_at: None,
             site_topology: (0, 0),
-            hollow_in: None,
-            impasse: Impasse::default(),
+            metadata_only_in: None,
+            witness_wait: WitnessWait::default(),
             absences: Absences::new(notes),
             excused: None,
         }
@@ -169,10 +169,10 @@ impl Voter {
         self.followed.as_ref().map(|followed| followed.cutter)
     }
 
-    /// Passes an errand on to the cutter, unless another node has done so.
-    pub fn forward(&self, cx: &mut Context, from: NodeId, forwarded: bool, errand: Errand) {
+    /// Passes a cutter call on to the cutter, unless another node has done so.
+    pub fn forward(&self, cx: &mut Context, from: NodeId, forwarded: bool, cutter_call: CutterCall) {
         if let Some(cutter) = self.cutter().filter(|&cutter| cutter != cx.me() && !forwarded) {
-            cx.send(cutter, Message::Errand { from, forwarded: true, errand });
+            cx.send(cutter, Message::CutterCall { from, forwarded: true, cutter_call });
         }
     }
 
@@ -216,8 +216,8 @@ impl Voter {
     }
 
     /// Why a call that needs all that the site has acknowledged fails without waiting.
-    pub fn impasse(&self, cx: &Context) -> Option<Error> {
-        self.impasse.error(cx, self.is_witness(cx)).filter(|_| !self.is_stale(cx))
+    pub fn witness_wait(&self, cx: &Context) -> Option<Error> {
+        self.witness_wait.error(cx, self.is_witness(cx)).filter(|_| !self.is_stale(cx))
     }
 
     /// Whether it has all that was published `within` this time.
@@ -231,14 +231,15 @@ impl Voter {
     }
 
     /// Whether the site may lack bytes that the records of this node's cuts name.
-    pub fn site_is_hollow(&self) -> bool {
-        self.hollow_in.is_some()
+    pub fn site_is_metadata_only(&self) -> bool {
+        self.metadata_only_in.is_some()
     }
 
-    pub fn hear_of_copies(&mut self, round: CutName, hollow: bool) {
-        let is_news = self.hollow_in.is_none_or(|last| last.term != round.term || last.round < round.round);
-        if is_news && (hollow || self.follows(round.term)) {
-            self.hollow_in = hollow.then_some(round);
+    pub fn hear_of_copies(&mut self, round: CutName, metadata_only: bool) {
+        let is_news =
+            self.metadata_only_in.is_none_or(|last| last.term != round.term || last.round < round.round);
+        if is_news && (metadata_only || self.follows(round.term)) {
+            self.metadata_only_in = metadata_only.then_some(round);
         }
     }
 
@@ -343,7 +344,7 @@ impl Voter {
                 waiting: false,
                 recalled_all: false,
                 heard: cx.now(),
-                card_sent: None,
+                node_report_sent: None,
                 echoes: Echoes::default(),
                 stranded: Vec::new(),
             });
@@ -367,13 +368,13 @@ impl Voter {
         followed.stranded.clone_from(&poll.stranded);
         followed.recalled_all = current && poll.recalled_all;
         if poll.quorate {
-            cx.set_rations(&poll.rations);
+            cx.set_bandwidth_shares(&poll.bandwidth_shares);
         }
-        self.hear_of_copies(poll.round, poll.hollow);
+        self.hear_of_copies(poll.round, poll.metadata_only);
         cx.hear_of_index_wait(poll.index_wait);
         cx.cluster_mut().directory.set_contacts(&poll.contacts);
         let now = cx.now();
-        cx.lookout_mut().polled(now, poll.outlook.clone());
+        cx.early_demand_mut().polled(now, poll.remote_cut.clone());
         if !self.learn(cx, poll.round.term, &poll.news) {
             let step = self.followed.as_ref().map_or(0, |followed| followed.step);
             route.direct().send(cx, ToCutter::LacksDirectory { term: poll.round.term, step });
@@ -389,7 +390,7 @@ impl Voter {
             followed.step = news.upto;
             let cluster = cx.cluster_mut();
             cluster.directory.update(&cluster.topology, news.listings.iter().cloned());
-            self.impasse.review(cx);
+            self.witness_wait.review(cx);
             cx.wake_now();
         }
         followed.step >= news.upto
@@ -397,19 +398,24 @@ impl Voter {
 
     pub fn report(&mut self, cx: &mut Context, route: Route, poll: &Poll, progress: Progress) {
         let round = poll.round;
-        let Progress { offers, indexed, card, tails, checked } = progress;
-        let listed = cx.directory().listings().get(&cx.me()).is_some_and(|listing| *listing.card == card);
-        let card = match self.followed.as_mut().filter(|followed| followed.term == round.term) {
-            Some(followed) if listed && followed.card_sent.as_deref() == Some(&card) => None,
-            Some(followed) => Some(followed.card_sent.insert(Arc::new(card)).clone()),
-            None => Some(Arc::new(card)),
+        let Progress { offers, indexed, node_report, tails, checked } = progress;
+        let listed = cx
+            .directory()
+            .listings()
+            .get(&cx.me())
+            .is_some_and(|listing| *listing.node_report == node_report);
+        let node_report = match self.followed.as_mut().filter(|followed| followed.term == round.term) {
+            Some(followed) if listed && followed.node_report_sent.as_deref() == Some(&node_report) => None,
+            Some(followed) => Some(followed.node_report_sent.insert(Arc::new(node_report)).clone()),
+            None => Some(Arc::new(node_report)),
         };
         let cutter_has_it = cx.cuts().known_name.is_some_and(|name| name.term == round.term);
         let added = cx.members().filter(|&node| Some(node) > self.newest);
-        let has_data = |node: &NodeId| cx.directory().listings().get(node).is_some_and(|it| it.card.has_data);
+        let has_data =
+            |node: &NodeId| cx.directory().listings().get(node).is_some_and(|it| it.node_report.has_data);
         self.seasoned.extend(added.clone().filter(has_data));
-        for node in added.clone().filter(|&node| cx.directory().has_card(node)) {
-            self.first_heard.entry(node).or_insert(cx.directory().listings()[&node].card.incarnation);
+        for node in added.clone().filter(|&node| cx.directory().has_node_report(node)) {
+            self.first_heard.entry(node).or_insert(cx.directory().listings()[&node].node_report.incarnation);
         }
         let novices = added.filter(|node| !self.seasoned.contains(node));
         let report = Report {
@@ -426,15 +432,16 @@ impl Voter {
                 .is_some_and(|digest| digest != cx.policy_digest())
                 .then(|| cx.policy().clone()),
             want: self.want(cx.now()),
-            wants_outlook: cx.lookout().is_wanted(cx.now()),
+            wants_remote_cut: cx.early_demand().is_wanted(cx.now()),
             known: (!cutter_has_it).then(|| cx.cuts().known.clone()),
             elsewhere: (!cutter_has_it).then(|| cx.cuts().elsewhere.clone()),
-            pledged: (!cutter_has_it)
-                .then(|| (cx.floor().pledge.bar.clone(), cx.floor().pledge.retained.floor.clone())),
+            pledged: (!cutter_has_it).then(|| {
+                (cx.floor().pledge.prepared_floor.clone(), cx.floor().pledge.retained.floor.clone())
+            }),
             offers,
             indexed,
             index_wait: cx.pressure().own,
-            card,
+            node_report,
             tails,
             checked,
             space: cx.disk().space(),
@@ -524,10 +531,10 @@ pub fn drops_stored_cut(
     cx: &mut Context,
     base: Option<CutName>,
     change: &Cut,
-    forsaken: Option<&Cut>,
+    superseded: Option<&Cut>,
 ) -> bool {
-    let bar = cx.floor().pledge.bar.clone();
-    let drops = base.is_none() && cx.cuts_mut().drop_if_forsaken(change, &bar, forsaken);
+    let prepared_floor = cx.floor().pledge.prepared_floor.clone();
+    let drops = base.is_none() && cx.cuts_mut().drop_if_superseded(change, &prepared_floor, superseded);
     if drops {
         tracing::info!("the site has gone on without this disk's cut, so its writes count as new");
     }

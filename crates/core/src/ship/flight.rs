@@ -125,7 +125,7 @@ impl Flight {
         self.inherited.0 > FAST_STRIPE / 2.0 && now < self.inherited.1
     }
 
-    /// The overdue bytes that point to a full link. TCP's slow start is no reason to ration a link or to move writers.
+    /// The overdue bytes that point to a full link. TCP's slow start is no reason to bandwidth share a link or to move writers.
     pub fn lateness(&self, now: Now) -> u64 {
         if self.is_warming_up(now) { 0 } else { self.overdue }
     }

@@ -1,4 +1,4 @@
-//! Paces what a keeper takes in, so that catching up on a lane uses only what the site's writers leave.
+//! Paces what a primary takes in, so that catching up on a lane uses only what the site's writers leave.
 //!
 //! Batches that have come wait in memory, within the puller's credit. Those near the lane's head pass at
 //! once. A backlog passes at a rate that follows the queues it causes, for the disks and for the index.
@@ -50,7 +50,7 @@ const WARY: Search = Search { seed: 1e6, most_gain: 1.2 };
 /// While readers wait for the lane. It goes by the limits for the author's own rate.
 const EAGER: Search = Search { most_gain: BOLD.most_gain, ..WARY };
 const WARY_FOR: Duration = ms(5000);
-/// By then a new keeper has measured the lane itself.
+/// By then a new primary has measured the lane itself.
 const EXPECTED_FOR: Duration = ms(3000);
 /// The bytes a second that pass whatever the waits.
 const TRICKLE: f64 = 100e3;
@@ -99,7 +99,7 @@ impl Intake {
         Self { is_bulk: lane.is_bulk(), ..Self::default() }
     }
 
-    /// The site has been taking in so many bytes a second of the lane, through another keeper.
+    /// The site has been taking in so many bytes a second of the lane, through another primary.
     pub fn expect(&mut self, now: Now, growth: f64) {
         self.expected = (growth, now + EXPECTED_FOR);
     }
@@ -137,7 +137,7 @@ impl Intake {
             (head.max(self.head.1), self.growing.per_second(now).max(self.expected(now)));
     }
 
-    /// Another keeper may have sealed some of what waits.
+    /// Another primary may have sealed some of what waits.
     pub fn sealed(&mut self, now: Now, upto: Offset) {
         self.sealing.ended(now, upto);
         while self.waiting.pop_front_if(|batch| batch.header.end() <= upto).is_some() {}

@@ -27,7 +27,7 @@ struct Source {
     node: NodeId,
     stream: RequestId,
     credit: Offset,
-    /// Where its furthest run ends, or where it began. Another keeper may take the lane beyond that.
+    /// Where its furthest run ends, or where it began. Another primary may take the lane beyond that.
     reached: Option<Offset>,
     renewed: Now,
     /// Bytes that have come since then.
@@ -157,17 +157,17 @@ impl Puller {
         }
     }
 
-    /// Another keeper has taken the lane to `passed`. A stream from the author that is not far behind goes on, since a
-    /// new connection needs the load to speed up. That keeper is asked to stay meanwhile.
+    /// Another primary has taken the lane to `passed`. A stream from the author that is not far behind goes on, since a
+    /// new connection needs the load to speed up. That primary is asked to stay meanwhile.
     pub fn outrun(&mut self, cx: &mut Context, passed: Offset) {
         let reached = self.source.as_ref().and_then(|source| source.reached);
         if !self.is_direct() || reached.is_none_or(|reached| passed > reached + MOST_WINDOW / 2) {
             self.stop(cx);
-        } else if let Some(keeper) = self.predecessor
-            && cx.keeper_of(self.lane) == Some(cx.me())
+        } else if let Some(primary) = self.predecessor
+            && cx.primary_of(self.lane) == Some(cx.me())
             && self.detaining.due(cx.now(), ASK_EVERY)
         {
-            cx.send(keeper, Message::Keep(self.lane));
+            cx.send(primary, Message::Keep(self.lane));
         }
     }
 

@@ -2,14 +2,14 @@
 //!
 //! A delete frees nothing until every site has it, and it follows all that its site wrote before. Two full sites
 //! would each wait for the other to make room, and a small site would never hear that a large one has deleted what
-//! filled it. So a full site takes other sites' batches hollow: the records without the data. Those are no copies
-//! (`cutter/census.rs`), and the site keeps the versions that they replace. Sweeps fetch what is still named once there
+//! filled it. So a full site takes other sites' batches metadata-only: the records without the data. Those are no copies
+//! (`cutter/copy_map.rs`), and the site keeps the versions that they replace. Sweeps fetch what is still named once there
 //! is room.
 
 use std::borrow::Cow;
 
 use plait_model::batch::{Batch, Header};
-use plait_model::thinned::Remains;
+use plait_model::compacted::Remains;
 
 use crate::state::context::Context;
 
@@ -29,9 +29,9 @@ pub fn fitted<'a>(cx: &Context, batches: &'a [Batch]) -> Option<Cow<'a, [Batch]>
     if site == cx.me().site || data == 0 || cx.disk().takes_foreign(data) {
         return Some(batches.into());
     }
-    let hollow = |batch: &Batch| Batch::thinned(&batch.outline(), &Remains::default());
+    let metadata_only = |batch: &Batch| Batch::compacted(&batch.outline(), &Remains::default());
     // A site that still takes data could send records without end, which would use up the reserve.
     let is_awaited = start < cx.floor().awaited_ends.upto(lane) && !cx.disk().is_at_its_last();
     let is_welcome = !cx.disk().is_near_its_last() && cx.is_full(cx.me().site);
-    (is_awaited || is_welcome || cx.is_full(site)).then(|| batches.iter().map(hollow).collect())
+    (is_awaited || is_welcome || cx.is_full(site)).then(|| batches.iter().map(metadata_only).collect())
 }

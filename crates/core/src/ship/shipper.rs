@@ -1,5 +1,5 @@
 //! The sending end of shipping: streams held batches to whoever pulls them, within their credit and,
-//! between sites, within a window and this node's ration of the link.
+//! between sites, within a window and this node's bandwidth share of the link.
 //!
 //! Only sealed batches leave the site. Inside it any synced batch may go, which is how the tail of a
 //! silent author's lane gets its second copy.
@@ -29,7 +29,7 @@ const FORGET_AFTER: Duration = ms(30_000);
 const RUN_TIME: f64 = 0.05;
 const LEAST_RUN: usize = 16 << 10;
 
-/// The growing end of a lane, as its keeper on this node knows it.
+/// The growing end of a lane, as its primary on this node knows it.
 pub trait Head {
     fn sealed(&self) -> Offset;
 
@@ -133,7 +133,7 @@ impl Stream {
             return None;
         }
         let need = &mut link.needs[class as usize];
-        need.rationed += unsent.min(room);
+        need.throttled += unsent.min(room);
         need.late += if room == 0 && flight.lateness(now) > 0 { unsent } else { 0 };
         need.backlog += if is_own { available - self.at } else { 0 };
         if let Some(at) = blocked_until {
@@ -142,7 +142,7 @@ impl Stream {
         None
     }
 
-    fn send_what_it_may(&mut self, cx: &mut Context, keeper: Option<&impl Head>, available: Offset) {
+    fn send_what_it_may(&mut self, cx: &mut Context, primary: Option<&impl Head>, available: Offset) {
         while self.reading.is_none()
             && self.at < available.min(self.credit)
             && let Some(size) = self.allowance(cx, available)
@@ -151,7 +151,7 @@ impl Stream {
             if !whole_run && !cx.paced(&mut self.pacer, cx.pace().ship) {
                 return;
             }
-            let mut batches = keeper.map(|keeper| keeper.recent(self.at)).unwrap_or_default();
+            let mut batches = primary.map(|primary| primary.recent(self.at)).unwrap_or_default();
             batches.truncate(batches.partition_point(|batch| batch.header.start < self.at + size as u64));
             if batches.is_empty() {
                 let id = *self.reading.insert(cx.next_id());
@@ -172,17 +172,17 @@ impl Stream {
     }
 
     /// Whether the stream goes on.
-    fn advance(&mut self, cx: &mut Context, keeper: Option<&impl Head>) -> bool {
+    fn advance(&mut self, cx: &mut Context, primary: Option<&impl Head>) -> bool {
         if cx.now() > self.renewed + PAUSE_AFTER {
             return cx.now() < self.renewed + FORGET_AFTER;
         }
-        let sealed = keeper.map_or(0, Head::sealed).max(cx.cuts().known.upto(self.lane));
+        let sealed = primary.map_or(0, Head::sealed).max(cx.cuts().known.upto(self.lane));
         let held = cx.disk().run_from(self.lane, self.at);
-        let is_live = keeper.is_some_and(|keeper| keeper.is_live(cx));
+        let is_live = primary.is_some_and(|primary| primary.is_live(cx));
         let available = if self.to.site == cx.me().site && !is_live { held } else { held.min(sealed) };
         self.head = available;
         self.time_unsent(cx);
-        self.send_what_it_may(cx, keeper, available);
+        self.send_what_it_may(cx, primary, available);
         self.time_unsent(cx);
         if let Some(flight) = &self.flight {
             let (class, now, is_own) = (self.class(cx), cx.now(), self.lane.author() == cx.me());
@@ -193,9 +193,9 @@ impl Stream {
                 need.taken += flight.carried(now) as u64;
             }
         }
-        // A keeper can serve only a stream that is at its head, or behind it in what it holds.
+        // A primary can serve only a stream that is at its head, or behind it in what it holds.
         let expects_more =
-            self.to != cx.me() && is_live && keeper.is_some_and(|keeper| self.at >= keeper.sealed());
+            self.to != cx.me() && is_live && primary.is_some_and(|primary| self.at >= primary.sealed());
         // Word of the end must not overtake runs on other connections, or they would be pulled again.
         let scattered = self.flight.iter().flat_map(Flight::extra_stripes_in_use).next().is_some();
         let live = self.at < available || expects_more || scattered;
@@ -271,7 +271,7 @@ impl Shipper {
     pub fn advance<'a, H: Head + 'a>(&mut self, cx: &mut Context, head_of: impl Fn(LaneId) -> Option<&'a H>) {
         cx.release_urgent();
         cx.wan_mut().forget_needs();
-        // Streams that share a ration take turns.
+        // Streams that share a bandwidth share take turns.
         let mut streams: Vec<_> = self.streams.values_mut().collect();
         streams.sort_by_key(|stream| stream.shipped);
         let mut ended = Vec::new();

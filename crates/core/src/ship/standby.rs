@@ -27,18 +27,18 @@ fn nodes_beside(cx: &Context, node: NodeId) -> usize {
     cx.topology().site(node.site).map_or(1, |site| site.nodes.len())
 }
 
-/// Whom this node would pull from if one node failed: the authors whose keepers it would succeed, and the partners
+/// Whom this node would pull from if one node failed: the authors whose primaries it would succeed, and the partners
 /// of those whose lanes it keeps.
 fn next_sources(cx: &Context) -> Vec<NodeId> {
     let mut sources = Vec::new();
     for (&author, listing) in cx.directory().listings().iter().filter(|(it, _)| it.site != cx.me().site) {
-        match cx.keeper_for(author) {
-            Some(keeper) if keeper == cx.me() => {
-                let holders = listing.card.lanes.iter().flat_map(|&lane| cx.directory().holders(lane));
+        match cx.primary_for(author) {
+            Some(primary) if primary == cx.me() => {
+                let holders = listing.node_report.lanes.iter().flat_map(|&lane| cx.directory().holders(lane));
                 let partners = holders.filter(|(node, held)| node.site == author.site && held.end() == OPEN);
                 sources.extend(partners.map(|(node, _)| node));
             }
-            Some(keeper) if cx.successor(author, keeper) == Some(cx.me()) => sources.push(author),
+            Some(primary) if cx.successor(author, primary) == Some(cx.me()) => sources.push(author),
             _ => {}
         }
     }
@@ -59,12 +59,12 @@ impl Standby {
         let others = cx.other_sites().flat_map(|site| site.member_ids());
         let mut wanted = next_sources(cx);
         wanted.extend(others.filter(|&it| may_cut(cx, cx.me()) && may_cut(cx, it)));
-        wanted.retain(|&node| cx.directory().is_up(node) && cx.directory().has_card(node));
+        wanted.retain(|&node| cx.directory().is_up(node) && cx.directory().has_node_report(node));
         for node in wanted {
-            let card = cx.directory().listings()[&node].card.clone();
-            if self.opened.insert(node, card.incarnation) != Some(card.incarnation) {
+            let node_report = cx.directory().listings()[&node].node_report.clone();
+            if self.opened.insert(node, node_report.incarnation) != Some(node_report.incarnation) {
                 open(cx, node);
-                cx.send(node, probe(GREETING, card.lanes[0], 0));
+                cx.send(node, probe(GREETING, node_report.lanes[0], 0));
             }
         }
     }

@@ -13,25 +13,25 @@ use plait_model::topology::{MemberState, Placement, Site, ZoneId};
 use plait_model::{NodeId, SiteId, Time, Topology, codec};
 use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::client::{Reply, Response};
-use plait_protocol::wire::peer::{Channel, Errand, Message, Tidings};
-use plait_protocol::wire::roundup::DoubtId;
+use plait_protocol::wire::peer::{Channel, CutterCall, Message, TopologyUpdate};
+use plait_protocol::wire::read_barrier::DoubtId;
 use plait_protocol::wire::wan::Class;
 use plait_protocol::{Error, Now};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::caller::{self, Caller, OwnReads, Purpose};
+use super::compaction::Compaction;
 use super::cuts::Cuts;
 use super::directory::Directory;
+use super::disk_state::DiskState;
+use super::early_demand::EarlyDemand;
 use super::hurry::Hurry;
 use super::io::{Clocks, ConnId, Cpu, Output, Setup};
-use super::ledger::Ledger;
-use super::lookout::Lookout;
 use super::pace::{Meter, Pace, Pacer};
 use super::pledges::Floor;
 use super::pressure::Pressure;
 use super::seals::Seals;
 use super::stages::Stages;
-use super::thinning::Thinning;
 use super::wan::Wan;
 
 /// Roles read it through the methods in [`super::parts`], which also says who changes each part.
@@ -42,8 +42,8 @@ pub struct Context {
     pub(super) io: Io,
     pub(super) cluster: Cluster,
     pub(super) cuts: Cuts,
-    pub(super) lookout: Lookout,
-    pub(super) disk: Ledger,
+    pub(super) early_demand: EarlyDemand,
+    pub(super) disk: DiskState,
     pub(super) seals: Seals,
     pub(super) doubt: Option<DoubtId>,
     pub(super) is_stranger: bool,
@@ -124,7 +124,7 @@ impl Context {
         let founders = topology.sites.iter().map(|site| site.id).filter(|_| topology.version == 1);
         let mut rng = StdRng::from_seed(setup.seed);
         let pledged = setup.disk.pledge.unwrap_or_default();
-        let disk = Ledger::new(setup.disk.held, Thinning::new(setup.disk.thinned, pledged.intact));
+        let disk = DiskState::new(setup.disk.held, Compaction::new(setup.disk.compacted, pledged.intact));
         let incarnation = rng.next_u64();
         let io = Io {
             now: clocks.now,
@@ -156,7 +156,7 @@ impl Context {
             io,
             cluster,
             cuts: Cuts::new(setup.disk.cut, setup.disk.elsewhere),
-            lookout: Lookout::default(),
+            early_demand: EarlyDemand::default(),
             disk,
             seals: Seals::default(),
             doubt: Some(incarnation),
@@ -205,7 +205,7 @@ impl Context {
     }
 
     pub fn topology_message(&self) -> Message {
-        let tidings = Box::new(Tidings {
+        let topology_update = Box::new(TopologyUpdate {
             topology: self.cluster.whole.clone(),
             setter: self.policy.setters.of(self.cluster.topology_stamp).cloned(),
             heard: self.cluster.heard_as_newcomer.clone(),
@@ -213,7 +213,7 @@ impl Context {
         });
         // A small site catches up with itself, whether or not the cluster knows of it.
         let is_confirmed = self.is_caught_up() && self.cluster.zone != ZoneId::EMPTY;
-        if is_confirmed { Message::Topology(tidings) } else { Message::Introduction(tidings) }
+        if is_confirmed { Message::Topology(topology_update) } else { Message::Introduction(topology_update) }
     }
 
     pub fn site(&self) -> &Site {
@@ -303,8 +303,8 @@ impl Context {
     }
 
     /// For the cutter of `to`'s site, which `to` need not be.
-    pub fn send_errand(&mut self, to: NodeId, errand: Errand) {
-        self.send(to, Message::Errand { from: self.me, forwarded: false, errand });
+    pub fn send_cutter_call(&mut self, to: NodeId, cutter_call: CutterCall) {
+        self.send(to, Message::CutterCall { from: self.me, forwarded: false, cutter_call });
     }
 
     pub fn emit(&mut self, output: Output) {
@@ -324,7 +324,7 @@ impl Context {
             caller::OWN => self.io.own_reads[Purpose::Snapshots as usize].finish(id, result),
             _ => {
                 if let Ok(Response { early: Some(cut), .. }) = &result {
-                    self.lookout.note_seen(conn, cut);
+                    self.early_demand.note_seen(conn, cut);
                 }
                 self.reply(conn, Reply::Done { id, result })
             }
@@ -342,8 +342,8 @@ impl Context {
         if !self.disk.holds(lane, &range) && !self.disk.is_writing(lane, &range) {
             let bytes = batches.iter().map(|batch| batch.bytes.len() as u64).sum();
             self.load.written.count(bytes);
-            for Batch { header, .. } in batches.iter().filter(|batch| batch.is_thinned()) {
-                self.disk.thinning.doubt(lane, header.start..header.end());
+            for Batch { header, .. } in batches.iter().filter(|batch| batch.is_compacted()) {
+                self.disk.compaction.doubt(lane, header.start..header.end());
             }
             self.disk.begin(lane, range, bytes, self.io.now);
             self.submit(Job::Write { batches: batches.to_vec() });

@@ -32,10 +32,10 @@ pub fn descends(cut: &Cut, from: &Cut) -> bool {
     from.terms.iter().all(|(&term, &round)| cut.covers_name(CutName { term, round }))
 }
 
-/// Whether the site has gone on without a `stored` cut: a `later` one lacks some of it, and only that has reached the `bar`.
+/// Whether the site has gone on without a `stored` cut: a `later` one lacks some of it, and only that has reached the `prepared_floor`.
 /// The disk then comes from before a restore, and what only its cut takes may name freed bytes.
-pub fn is_forsaken(stored: &Cut, later: &Cut, bar: &Cut) -> bool {
-    !stored.covers(bar) && later.covers(bar) && !later.covers(stored)
+pub fn is_superseded(stored: &Cut, later: &Cut, prepared_floor: &Cut) -> bool {
+    !stored.covers(prepared_floor) && later.covers(prepared_floor) && !later.covers(stored)
 }
 
 /// The retired sites' lanes of which `cut` has more than any site that is left is known to have published, and how far
@@ -60,8 +60,9 @@ pub fn is_stranded(cx: &Context, cut: &EarlyCut) -> bool {
 /// Whether every site that is left has said, since the retirement, that it cannot go on with one of those lanes. The cut's
 /// reader must then end, since what it wrote would stay hidden.
 pub fn stays_stranded(cx: &Context, cut: &EarlyCut) -> bool {
-    let is_informed =
-        |node| cx.directory().listings().get(&node).is_some_and(|it| it.card.topology >= cx.topology_stamp());
+    let is_informed = |node| {
+        cx.directory().listings().get(&node).is_some_and(|it| it.node_report.topology >= cx.topology_stamp())
+    };
     let has_spoken = |site: &Site| {
         cx.directory().contacts().get(&site.id).is_some_and(|it| it.reachable && is_informed(it.cutter))
     };
@@ -79,11 +80,11 @@ impl Cuts {
         !self.named.is_empty()
     }
 
-    /// Drops the stored cut if the `first` that a cutter sends has forsaken it, or that cutter has `left_out` all of it.
+    /// Drops the stored cut if the `first` that a cutter sends has superseded it, or that cutter has `left_out` all of it.
     /// Whether it did.
-    pub fn drop_if_forsaken(&mut self, first: &Cut, bar: &Cut, left_out: Option<&Cut>) -> bool {
+    pub fn drop_if_superseded(&mut self, first: &Cut, prepared_floor: &Cut, left_out: Option<&Cut>) -> bool {
         let is_left_out = left_out.is_some_and(|it| it.covers(&self.known) && !first.covers(&self.known));
-        let drops = !self.has_any() && (is_left_out || is_forsaken(&self.known, first, bar));
+        let drops = !self.has_any() && (is_left_out || is_superseded(&self.known, first, prepared_floor));
         if drops {
             self.known = Arc::default();
         }

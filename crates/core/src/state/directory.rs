@@ -21,7 +21,7 @@ pub struct Directory {
     pub revision: u64,
     /// Rises with each word that a node of this site is in doubt anew. What it confirmed before may be gone.
     pub restarts: u32,
-    last_roundup: RequestId,
+    last_read_barrier: RequestId,
 }
 
 impl Directory {
@@ -37,13 +37,14 @@ impl Directory {
             pinned,
             revision: 1,
             restarts: 0,
-            last_roundup: 0,
+            last_read_barrier: 0,
         }
     }
 
-    /// This roundup may end doubts of which the listings say nothing yet.
-    pub fn doubts_will_end(&mut self, roundup: RequestId) {
-        self.restarts += u32::from(std::mem::replace(&mut self.last_roundup, roundup) != roundup);
+    /// This read barrier may end doubts of which the listings say nothing yet.
+    pub fn doubts_will_end(&mut self, read_barrier: RequestId) {
+        self.restarts +=
+            u32::from(std::mem::replace(&mut self.last_read_barrier, read_barrier) != read_barrier);
     }
 
     /// Goes by a new topology.
@@ -59,12 +60,12 @@ impl Directory {
         let mut is_local = false;
         // Word of a new node may come before the topology that adds it, and is not sent again.
         for (node, listing) in listings.into_iter().filter(|&(node, _)| !topology.is_removed(node)) {
-            let card = listing.card.clone();
+            let node_report = listing.node_report.clone();
             let old = self.listings.insert(node, listing);
-            let is_new_doubt =
-                card.doubt.is_some() && old.as_ref().is_some_and(|old| old.card.doubt != card.doubt);
+            let is_new_doubt = node_report.doubt.is_some()
+                && old.as_ref().is_some_and(|old| old.node_report.doubt != node_report.doubt);
             self.restarts += u32::from(node.site == self.site && is_new_doubt);
-            for lane in old.iter().flat_map(|old| old.card.holdings.keys()) {
+            for lane in old.iter().flat_map(|old| old.node_report.holdings.keys()) {
                 if let Entry::Occupied(mut holders) = self.holders.entry(*lane) {
                     holders.get_mut().retain(|&holder| holder != node);
                     if holders.get().is_empty() {
@@ -72,7 +73,7 @@ impl Directory {
                     }
                 }
             }
-            for &lane in card.holdings.keys().filter(|_| topology.member(node).is_some()) {
+            for &lane in node_report.holdings.keys().filter(|_| topology.member(node).is_some()) {
                 let holders = self.holders.entry(lane).or_default();
                 holders.insert(holders.partition_point(|&holder| holder < node), node);
             }
@@ -87,13 +88,14 @@ impl Directory {
     fn review_site(&mut self, topology: &Topology) {
         (self.replicas, self.moved, self.pinned) = Default::default();
         for node in topology.site(self.site).into_iter().flat_map(|site| site.member_ids()) {
-            let Some(Listing { card, presence, duties, pinned, .. }) = self.listings.get(&node) else {
+            let Some(Listing { node_report, presence, duties, pinned, .. }) = self.listings.get(&node) else {
                 continue;
             };
             pinned.iter().for_each(|&shard| self.pinned.entry(shard).or_default().push(node));
             if *presence == Presence::Up {
                 self.moved.extend(duties.iter().map(|&duty| (duty, node)));
-                card.replicas
+                node_report
+                    .replicas
                     .iter()
                     .for_each(|&(shard, ready)| self.replicas.entry(shard).or_default().push((node, ready)));
             }
@@ -132,8 +134,8 @@ impl Directory {
     }
 
     /// Whether the node's listing says what it holds.
-    pub fn has_card(&self, node: NodeId) -> bool {
-        self.listings.get(&node).is_some_and(|listing| !listing.card.lanes.is_empty())
+    pub fn has_node_report(&self, node: NodeId) -> bool {
+        self.listings.get(&node).is_some_and(|listing| !listing.node_report.lanes.is_empty())
     }
 
     pub fn standing(&self, node: NodeId) -> Standing {
@@ -141,20 +143,20 @@ impl Directory {
     }
 
     pub fn room(&self, node: NodeId) -> Room {
-        self.listings.get(&node).map_or(Room::Enough, |listing| listing.card.room)
+        self.listings.get(&node).map_or(Room::Enough, |listing| listing.node_report.room)
     }
 
-    pub fn is_shunned(&self, node: NodeId) -> bool {
-        self.listings.get(&node).is_some_and(|listing| listing.shunned)
+    pub fn is_avoided(&self, node: NodeId) -> bool {
+        self.listings.get(&node).is_some_and(|listing| listing.avoided)
     }
 
     /// Whether another node with the same data would probably answer sooner.
     pub fn is_slow(&self, node: NodeId) -> bool {
-        self.standing(node) == Standing::Slow || self.is_shunned(node)
+        self.standing(node) == Standing::Slow || self.is_avoided(node)
     }
 
     pub fn welcomes_writers(&self, node: NodeId) -> bool {
-        self.is_up(node) && self.standing(node) == Standing::Fit && !self.is_shunned(node)
+        self.is_up(node) && self.standing(node) == Standing::Fit && !self.is_avoided(node)
     }
 
     pub fn pinned(&self, shard: ShardId) -> &[NodeId] {
@@ -170,7 +172,7 @@ impl Directory {
     pub fn is_authored(&self, lane: LaneId) -> bool {
         let author = lane.author();
         self.is_up(author)
-            && self.listings.get(&author).is_some_and(|listing| listing.card.lanes.contains(&lane))
+            && self.listings.get(&author).is_some_and(|listing| listing.node_report.lanes.contains(&lane))
     }
 
     pub fn lanes(&self) -> impl Iterator<Item = LaneId> {
@@ -179,7 +181,7 @@ impl Directory {
 
     pub fn holders(&self, lane: LaneId) -> impl Iterator<Item = (NodeId, &Ranges)> {
         let nodes = self.holders.get(&lane).into_iter().flatten();
-        nodes.filter_map(move |node| Some((*node, self.listings.get(node)?.card.holdings.get(&lane)?)))
+        nodes.filter_map(move |node| Some((*node, self.listings.get(node)?.node_report.holdings.get(&lane)?)))
     }
 
     /// Whether a live node claims the byte at `offset`, or expects to have it.
@@ -196,7 +198,7 @@ impl Directory {
     }
 
     pub fn is_stuck(&self, node: NodeId, shard: ShardId) -> bool {
-        self.listings.get(&node).is_some_and(|listing| listing.card.stuck.contains(&shard))
+        self.listings.get(&node).is_some_and(|listing| listing.node_report.stuck.contains(&shard))
     }
 
     /// How many ways to split queries: `wanted`, unless only another layout can answer them.

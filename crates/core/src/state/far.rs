@@ -1,21 +1,21 @@
-//! Sending to other sites, within the links' rations.
+//! Sending to other sites, within the links' bandwidth shares.
 
 use std::time::Duration;
 
 use plait_model::{LaneId, NodeId, Offset, Position, SiteId, codec};
 use plait_protocol::ms;
 use plait_protocol::wire::lasting::Lasting;
-use plait_protocol::wire::peer::{Channel, Errand, Message};
+use plait_protocol::wire::peer::{Channel, CutterCall, Message};
 use plait_protocol::wire::round::Contact;
-use plait_protocol::wire::wan::{Class, Demands, Ration};
+use plait_protocol::wire::wan::{BandwidthShare, Class, Demands};
 
 use super::context::Context;
 use super::io::Output;
 use super::stages::Unpublished;
-use super::{export, rationing};
+use super::{export, link_sharing};
 
-/// Without fresh rations, a node keeps to an even share of each cap.
-const RATIONS_LAST: Duration = ms(2000);
+/// Without fresh bandwidth shares, a node keeps to an even share of each cap.
+const BANDWIDTH_SHARES_LAST: Duration = ms(2000);
 /// A message's length prefix and TLS record.
 const FRAMING: usize = 26;
 
@@ -37,13 +37,13 @@ impl Context {
 
     /// The cutter's word to another site. While that does not get through, the fault may lie with this node's own way
     /// out, so it goes through any node of this site.
-    pub fn send_abroad(&mut self, to: NodeId, contact: Option<Contact>, errand: Errand) {
+    pub fn send_abroad(&mut self, to: NodeId, contact: Option<Contact>, cutter_call: CutterCall) {
         let is_straight = contact.is_some_and(|contact| contact.straight);
         let ways: Vec<_> =
             self.members().filter(|&node| !is_straight && self.cluster.directory.is_up(node)).collect();
         match self.pick(&ways).filter(|&via| via != self.me) {
-            Some(via) => self.send(via, Message::PassOnErrand(to, errand)),
-            None => self.send_errand(to, errand),
+            Some(via) => self.send(via, Message::PassOnCutterCall(to, cutter_call)),
+            None => self.send_cutter_call(to, cutter_call),
         }
     }
 
@@ -52,12 +52,14 @@ impl Context {
         self.send_on(to, Channel::Lasting, Message::Lasting(message));
     }
 
-    /// Sends a message to another site, and counts it against the link's ration. Only the urgent channel
+    /// Sends a message to another site, and counts it against the link's bandwidth share. Only the urgent channel
     /// waits here: the shipper asks before it sends, and the rest is too small and too vital to wait.
     pub fn send_far(&mut self, to: NodeId, channel: Channel, class: Class, message: Message) {
         let Some(message) = export::fit_for(self, to, message) else { return };
         let size = match &message {
-            Message::Errand { .. } => self.wan.errands.entry(to.site).or_default().size(message.clone()),
+            Message::CutterCall { .. } => {
+                self.wan.cutter_calls.entry(to.site).or_default().size(message.clone())
+            }
             _ => codec::size(&message),
         };
         let (link, bytes) = (self.wan.link(to.site), (size + FRAMING) as u64);
@@ -79,17 +81,20 @@ impl Context {
         }
     }
 
-    /// Takes the rations in a poll.
-    pub fn set_rations(&mut self, rations: &[Ration]) {
-        self.wan.rationed_at = Some(self.io.now);
+    /// Takes the bandwidth shares in a poll.
+    pub fn set_bandwidth_shares(&mut self, bandwidth_shares: &[BandwidthShare]) {
+        self.wan.throttled_at = Some(self.io.now);
         let nodes = self.members().count() as u64;
         for site in self.cluster.topology.clone().sites.iter().filter(|site| site.id != self.me.site) {
             let even_share = self.cluster.topology.cap(self.me.site, site.id).map(|cap| cap / nodes.max(1));
-            let (link, rations) =
-                (self.wan.link(site.id), rations.iter().filter(|ration| ration.to == site.id));
-            let is_alone = rations.clone().all(|ration| ration.from == Class::Urgent);
-            let own = rationing::making_way(site.id, 1, [link.reported()].iter()).filter(|_| is_alone);
-            link.set_rations(self.io.now, rations.chain(&own), even_share);
+            let (link, bandwidth_shares) = (
+                self.wan.link(site.id),
+                bandwidth_shares.iter().filter(|bandwidth_share| bandwidth_share.to == site.id),
+            );
+            let is_alone =
+                bandwidth_shares.clone().all(|bandwidth_share| bandwidth_share.from == Class::Urgent);
+            let own = link_sharing::making_way(site.id, 1, [link.reported()].iter()).filter(|_| is_alone);
+            link.set_bandwidth_shares(self.io.now, bandwidth_shares.chain(&own), even_share);
         }
     }
 
@@ -103,12 +108,12 @@ impl Context {
 
     pub fn tend_links(&mut self) {
         self.wan.awaited.expire(self.io.now);
-        if self.wan.rationed_at.is_none_or(|at| self.io.now > at + RATIONS_LAST) {
+        if self.wan.throttled_at.is_none_or(|at| self.io.now > at + BANDWIDTH_SHARES_LAST) {
             let even = self.other_sites().filter_map(|site| {
                 let cap = self.cluster.topology.cap(self.me.site, site.id)?;
-                Some(rationing::even(site.id, cap, self.members().count()))
+                Some(link_sharing::even(site.id, cap, self.members().count()))
             });
-            self.set_rations(&even.collect::<Vec<_>>());
+            self.set_bandwidth_shares(&even.collect::<Vec<_>>());
         }
     }
 
@@ -141,10 +146,10 @@ impl Context {
             if lane.is_bulk()
                 && lane.author().site != self.me.site
                 && self.wan.awaited.may_tell(lane)
-                && let Some(keeper) = self.keeper_of(lane)
+                && let Some(primary) = self.primary_of(lane)
             {
                 self.wan.awaited.tell(lane);
-                self.send(keeper, Message::Awaited(lane));
+                self.send(primary, Message::Awaited(lane));
             }
         }
     }

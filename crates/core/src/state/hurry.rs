@@ -19,7 +19,7 @@ const BACKGROUND: Duration = ms(20);
 pub struct Hurry {
     own_until: Now,
     until: Now,
-    /// What calls have waited for since `forgotten`, and the part of which the keepers have yet to be told.
+    /// What calls have waited for since `forgotten`, and the part of which the primaries have yet to be told.
     awaited: BTreeSet<(LaneId, Offset)>,
     forgotten: Now,
     untold: Vec<(LaneId, Offset)>,

@@ -48,18 +48,18 @@ impl Context {
 
 /// The cluster and its cuts.
 impl Context {
-    pub fn doubts_will_end(&mut self, roundup: RequestId) {
-        self.cluster.directory.doubts_will_end(roundup);
+    pub fn doubts_will_end(&mut self, read_barrier: RequestId) {
+        self.cluster.directory.doubts_will_end(read_barrier);
     }
 
     /// An early read has come, from a session that has `seen` this much.
-    pub fn want_outlook(&mut self, conn: ConnId, seen: &EarlyCut) {
-        self.lookout.want(self.io.now);
-        self.lookout.note_seen(conn, seen);
+    pub fn want_remote_cut(&mut self, conn: ConnId, seen: &EarlyCut) {
+        self.early_demand.want(self.io.now);
+        self.early_demand.note_seen(conn, seen);
     }
 
     pub fn forget_early_views(&mut self, conn: ConnId) {
-        self.lookout.seen.remove(&conn);
+        self.early_demand.seen.remove(&conn);
     }
 }
 
@@ -119,7 +119,7 @@ impl Context {
         self.wan.link(to).blocked_until(self.io.now, Class::Bulk).is_none()
     }
 
-    /// For a report. The next rations apply to these.
+    /// For a report. The next bandwidth shares apply to these.
     pub fn demands(&mut self) -> Demands {
         self.wan.demands(self.io.now)
     }

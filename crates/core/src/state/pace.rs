@@ -29,7 +29,7 @@ const HASTENED_EACH: Duration = Duration::from_micros(100);
 pub struct Pace {
     /// Between a lane's batches, unless a writer is waiting for each acknowledgement.
     pub batch: Duration,
-    /// Between rounds, and between a keeper's feeds, under steady load.
+    /// Between rounds, and between a primary's feeds, under steady load.
     pub round: Duration,
     /// Between those that a call waits for. `None` where the site is too busy or too large for that to pay.
     pub hastened: Option<Duration>,
@@ -63,7 +63,7 @@ impl Pace {
         }
     }
 
-    /// How long a feed may take before it counts as lost. Its keeper may have the slowest pace.
+    /// How long a feed may take before it counts as lost. Its primary may have the slowest pace.
     pub fn feed_patience(&self) -> Duration {
         (self.round * 4).max(CRAMPED_ROUND * 2)
     }

@@ -11,15 +11,15 @@ use plait_model::topology::ZoneId;
 use plait_model::{NodeId, SiteId, Time, Topology};
 use plait_protocol::Now;
 use plait_protocol::wire::TopologyStamp;
-use plait_protocol::wire::roundup::DoubtId;
+use plait_protocol::wire::read_barrier::DoubtId;
 
 use super::context::{Cluster, Context, Io};
 use super::cuts::Cuts;
 use super::directory::Directory;
+use super::disk_state::DiskState;
+use super::early_demand::EarlyDemand;
 use super::hurry::Hurry;
 use super::io::Cpu;
-use super::ledger::Ledger;
-use super::lookout::Lookout;
 use super::pace::Pace;
 use super::pledges::Floor;
 use super::pressure::Pressure;
@@ -100,11 +100,11 @@ impl Context {
         &self.cuts
     }
 
-    pub fn lookout(&self) -> &Lookout {
-        &self.lookout
+    pub fn early_demand(&self) -> &EarlyDemand {
+        &self.early_demand
     }
 
-    pub fn disk(&self) -> &Ledger {
+    pub fn disk(&self) -> &DiskState {
         &self.disk
     }
 
@@ -170,8 +170,8 @@ impl Context {
         &mut self.cuts
     }
 
-    pub fn lookout_mut(&mut self) -> &mut Lookout {
-        &mut self.lookout
+    pub fn early_demand_mut(&mut self) -> &mut EarlyDemand {
+        &mut self.early_demand
     }
 
     pub fn wan_mut(&mut self) -> &mut Wan {
@@ -190,7 +190,7 @@ impl Context {
         &mut self.load.stages
     }
 
-    pub fn disk_mut(&mut self) -> &mut Ledger {
+    pub fn disk_mut(&mut self) -> &mut DiskState {
         &mut self.disk
     }
 

@@ -45,30 +45,30 @@ impl Context {
         if lane.author().site == self.me.site { 2 } else { self.site().remote_copies.into() }
     }
 
-    pub fn keeper_of(&self, lane: LaneId) -> Option<NodeId> {
+    pub fn primary_of(&self, lane: LaneId) -> Option<NodeId> {
         if lane.author().site == self.me.site && self.cluster.directory.is_authored(lane) {
             return Some(lane.author());
         }
-        self.keeper_for(lane.author())
+        self.primary_for(lane.author())
     }
 
     /// Who keeps the lanes of a node that does not keep them here itself.
-    pub fn keeper_for(&self, author: NodeId) -> Option<NodeId> {
+    pub fn primary_for(&self, author: NodeId) -> Option<NodeId> {
         self.best(self.candidates(Duty { author, second: false }))
     }
 
-    /// Who would keep them if `keeper` failed.
-    pub fn successor(&self, author: NodeId, keeper: NodeId) -> Option<NodeId> {
-        self.best(self.candidates(Duty { author, second: false }).filter(move |&node| node != keeper))
+    /// Who would keep them if `primary` failed.
+    pub fn successor(&self, author: NodeId, primary: NodeId) -> Option<NodeId> {
+        self.best(self.candidates(Duty { author, second: false }).filter(move |&node| node != primary))
     }
 
-    fn apart_from(&self, author: NodeId, keeper: NodeId) -> impl Iterator<Item = NodeId> + Clone {
-        let machine = self.machine(keeper);
+    fn apart_from(&self, author: NodeId, primary: NodeId) -> impl Iterator<Item = NodeId> + Clone {
+        let machine = self.machine(primary);
         self.candidates(Duty { author, second: true }).filter(move |&node| self.machine(node) != machine)
     }
 
-    pub fn best_partner(&self, author: NodeId, keeper: NodeId) -> Option<NodeId> {
-        self.best(self.apart_from(author, keeper))
+    pub fn best_partner(&self, author: NodeId, primary: NodeId) -> Option<NodeId> {
+        self.best(self.apart_from(author, primary))
     }
 
     /// The nodes on other machines that could hold the second copy of a lane, the best first.
@@ -155,8 +155,12 @@ impl Context {
     /// the cluster or that site has lost them.
     pub fn is_orphan(&self, lane: LaneId, end: Offset) -> bool {
         let author = lane.author();
-        let is_open =
-            self.cluster.directory.listings().get(&author).is_some_and(|it| it.card.lanes.contains(&lane));
+        let is_open = self
+            .cluster
+            .directory
+            .listings()
+            .get(&author)
+            .is_some_and(|it| it.node_report.lanes.contains(&lane));
         let mut at_home = self.cluster.directory.holders(lane).filter(|(node, _)| node.site == author.site);
         self.cluster.topology.member(author).is_none()
             || (author.site != self.me.site
@@ -176,11 +180,13 @@ impl Context {
         nodes.sort_by_key(|&node| {
             let (far, author) = (node.site != self.me.site, node == lane.author());
             let is_slow = self.cluster.directory.is_slow(node);
-            let card = self.cluster.directory.listings().get(&node).map(|listing| &listing.card);
-            let is_hollow = card.is_some_and(|it| it.hollow.of(lane).run_from(offset) > offset);
+            let node_report =
+                self.cluster.directory.listings().get(&node).map(|listing| &listing.node_report);
+            let is_metadata_only =
+                node_report.is_some_and(|it| it.metadata_only.of(lane).run_from(offset) > offset);
             // Readers on different nodes start with different holders.
             let turn = (node.number ^ self.me.number) & 1;
-            (!self.cluster.directory.is_up(node), is_hollow, far, far && !author, is_slow, turn)
+            (!self.cluster.directory.is_up(node), is_metadata_only, far, far && !author, is_slow, turn)
         });
         if self.disk.run_from(lane, offset) > offset {
             nodes.insert(0, self.me);

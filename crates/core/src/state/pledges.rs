@@ -24,11 +24,11 @@ pub struct Floor {
     pub revised: Option<Now>,
     /// As of the last poll.
     pub seen: Seen,
-    pub bar_checksum: u32,
+    pub prepared_floor_checksum: u32,
     /// The last revision from the cutter that the node follows, and the last of them that is on its disk.
     pub latest: Option<Arc<Revision>>,
     pub revision: Option<Arc<Revision>>,
-    /// That cutter has no later one, so the bar covers every floor that the site knows.
+    /// That cutter has no later one, so the prepared floor covers every floor that the site knows.
     pub is_current: bool,
     /// The site cannot have gone on far without the node.
     pub is_recent: bool,
@@ -39,7 +39,7 @@ pub struct Floor {
     pub saving: VecDeque<(JobId, Option<Arc<Revision>>)>,
     /// When each node last polled this one as a cutter with a majority.
     pub cutters: BTreeMap<NodeId, Now>,
-    /// The last bar that the published cut was found to cover.
+    /// The last prepared floor that the published cut was found to cover.
     reached: Arc<Cut>,
     readable: bool,
     pub windows: Windows,
@@ -60,8 +60,8 @@ pub fn with_change(kept: &Arc<Vec<Kept>>, change: &[Kept]) -> Arc<Vec<Kept>> {
     if change.is_empty() { kept.clone() } else { symmetric_difference(kept, change).into() }
 }
 
-pub fn bar_checksum(bar: &Cut) -> u32 {
-    codec::checksum(&codec::encode(&bar.lanes))
+pub fn prepared_floor_checksum(prepared_floor: &Cut) -> u32 {
+    codec::checksum(&codec::encode(&prepared_floor.lanes))
 }
 
 fn behind() -> Error {
@@ -72,7 +72,7 @@ impl Floor {
     pub fn new(retention: Duration, history: Duration, pledge: Pledge) -> Self {
         Self {
             retention,
-            bar_checksum: bar_checksum(&pledge.bar),
+            prepared_floor_checksum: prepared_floor_checksum(&pledge.prepared_floor),
             pledge,
             revised: None,
             seen: Seen::default(),
@@ -116,16 +116,16 @@ impl Floor {
         }
     }
 
-    /// False while the site's cut is below the bar, as that of a new or emptied site is until it catches up.
+    /// False while the site's cut is below the prepared floor, as that of a new or emptied site is until it catches up.
     pub fn is_readable(&self) -> bool {
         self.readable
     }
 
     pub fn note_published(&mut self, published: Option<&Arc<Cut>>) {
-        if !Arc::ptr_eq(&self.reached, &self.pledge.bar) {
-            self.readable = published.is_some_and(|cut| cut.covers(&self.pledge.bar));
+        if !Arc::ptr_eq(&self.reached, &self.pledge.prepared_floor) {
+            self.readable = published.is_some_and(|cut| cut.covers(&self.pledge.prepared_floor));
             if self.readable {
-                self.reached = self.pledge.bar.clone();
+                self.reached = self.pledge.prepared_floor.clone();
             }
         }
     }
@@ -135,13 +135,13 @@ impl Floor {
         self.windows.own.goal(now)
     }
 
-    /// Whether the node can take a record with this claim. It `knows_the_bar` if it has caught up, or the claim is too young
+    /// Whether the node can take a record with this claim. It `knows_the_prepared_floor` if it has caught up, or the claim is too young
     /// for its earlier processes to have pledged anything about it.
-    pub fn check(&self, claim: &Claim, knows_the_bar: bool) -> Result<(), Refusal> {
-        if !claim.allows(&self.pledge.bar) {
+    pub fn check(&self, claim: &Claim, knows_the_prepared_floor: bool) -> Result<(), Refusal> {
+        if !claim.allows(&self.pledge.prepared_floor) {
             let what = if claim.cut.is_some() { "the view that the write read" } else { "the write's data" };
             Err(Refusal::anywhere(self.expired(what)))
-        } else if knows_the_bar {
+        } else if knows_the_prepared_floor {
             Ok(())
         } else {
             Err(Refusal::here(behind()))

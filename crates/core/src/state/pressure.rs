@@ -1,7 +1,7 @@
 //! Holds back new records while a site's index cannot keep up, so that its backlog stays near a second.
 //!
 //! The cutter tells all nodes how long entries wait at the median node, so a minority of slow replicas
-//! slows nobody. Bulk lanes stop first. Keepers slow other sites' lanes well before these limits.
+//! slows nobody. Bulk lanes stop first. Primaries slow other sites' lanes well before these limits.
 
 use std::time::Duration;
 

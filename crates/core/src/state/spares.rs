@@ -1,7 +1,7 @@
 //! The spare copies on this disk: batches that it has taken because their author's partner was late.
 //!
 //! They are stored like any other, so whatever asks the disk finds them. But they are given up within seconds, and each change
-//! of a card goes to every node. So the card leaves them out while nothing can depend on them.
+//! of a node report goes to every node. So the node report leaves them out while nothing can depend on them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -58,7 +58,7 @@ impl Context {
         }
     }
 
-    /// The spare copies that the card leaves out. One that no cut has is listed before its author can count as down.
+    /// The spare copies that the node report leaves out. One that no cut has is listed before its author can count as down.
     pub fn unlisted(&self) -> impl Iterator<Item = (LaneId, Range<Offset>)> {
         let is_minded = |lane| self.cluster.directory.is_authored(lane) && !self.is_draining();
         self.disk.spares.0.iter().filter(move |(lane, _)| is_minded(**lane)).flat_map(move |(&lane, it)| {

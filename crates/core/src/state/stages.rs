@@ -76,7 +76,7 @@ impl Stages {
     }
 }
 
-/// How far a keeper had sealed its lane, and when, beyond what the site has published or a stream has shipped.
+/// How far a primary had sealed its lane, and when, beyond what the site has published or a stream has shipped.
 #[derive(Default)]
 pub struct Unpublished(VecDeque<(Offset, Now)>);
 

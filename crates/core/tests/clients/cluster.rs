@@ -187,7 +187,7 @@ impl Cluster {
             }
             for node in 0..NODES {
                 self.nodes[node].0.advance(clocks);
-                self.nodes[node].0.new_shortcuts().for_each(drop);
+                self.nodes[node].0.new_fast_paths().for_each(drop);
                 let outputs: Vec<_> = self.nodes[node].0.outputs().collect();
                 outputs.into_iter().for_each(|output| self.carry_out(node, output));
                 while let Some((_, answer)) = self.nodes[node].1.answers.pop_front_if(|it| it.0 <= self.now) {

@@ -201,7 +201,7 @@ fn appends(load: &mut Load, count: u64, writers: u64) -> Result<()> {
         let query = Query::Changes { dir: Path::default(), gaps: None, share: None, after: None, limit: 10 };
         let found = changes.time(|| load.answer(&view, Some(&since), query))?.found;
         ensure!(matches!(found, Found::Changes(page) if page.clone().unpack()?.items.len() == 1));
-        let query = Query::Growth { path: path.clone(), from: None, bar: None };
+        let query = Query::Growth { path: path.clone(), from: None, prepared_floor: None };
         let found = growth.time(|| load.answer(&view, Some(&since), query))?.found;
         ensure!(matches!(found, Found::Growth(Growth::Grew { pieces, .. }) if pieces.len() == 20));
     }

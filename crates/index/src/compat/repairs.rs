@@ -39,7 +39,7 @@ impl Repairs {
         }
     }
 
-    /// Whether this hollow put replaces the file before it all the same. A patch from the site that lost the bytes
+    /// Whether this metadata-only put replaces the file before it all the same. A patch from the site that lost the bytes
     /// shows nothing, since it may be older than the loss.
     pub fn uphold(&self, put: &Record) -> bool {
         put.undated_loss.zip(self.used.get(&put.key)).is_some_and(|(loser, (last, sites))| {

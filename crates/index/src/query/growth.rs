@@ -18,15 +18,15 @@ pub fn growth(
     before: Option<Reader>,
     name: &[u8],
     from: Option<GrowthCursor>,
-    bar: Option<&Cut>,
+    prepared_floor: Option<&Cut>,
     decided_by: &mut Vec<Position>,
 ) -> Result<Growth> {
     if let Some((from, before)) = from.filter(|from| from.is_of_links).zip(before) {
-        return next_link(now, before, name, from, bar, decided_by);
+        return next_link(now, before, name, from, prepared_floor, decided_by);
     }
     let version = now.version(name)?;
     if let Some((from, before)) = from.filter(|from| from.has_ended).zip(before) {
-        return last_gains(now, before, name, &version, from, bar, decided_by);
+        return last_gains(now, before, name, &version, from, prepared_floor, decided_by);
     }
     let exists = version.state.inode.is_some();
     let start = match before {
@@ -98,7 +98,7 @@ fn first_gain(now: Reader, before: Reader, name: &[u8], version: &Version) -> Re
             may_take_other_bytes |= !version.emptied.is_empty()
                 && record.positions().any(|position| !before.sight.view.contains(position));
         } else {
-            only_grew = edit.only_extends() && record.stencil.is_none();
+            only_grew = edit.only_extends() && record.byte_mask.is_none();
             first.get_or_insert(record.key);
             gained += 1;
         }
@@ -167,7 +167,7 @@ fn last_gains(
     name: &[u8],
     version: &Version,
     from: GrowthCursor,
-    bar: Option<&Cut>,
+    prepared_floor: Option<&Cut>,
     decided_by: &mut Vec<Position>,
 ) -> Result<Growth> {
     decided_by.extend(&version.positions);
@@ -187,7 +187,11 @@ fn last_gains(
         Ok(gained)
     };
     let gained = page();
-    if may_be_freed(now, before, name, end.map(|end| end.last), bar)? { Ok(Growth::Expired) } else { gained }
+    if may_be_freed(now, before, name, end.map(|end| end.last), prepared_floor)? {
+        Ok(Growth::Expired)
+    } else {
+        gained
+    }
 }
 
 /// See [`GrowthCursor::of_links`].
@@ -196,7 +200,7 @@ fn next_link(
     before: Reader,
     name: &[u8],
     from: GrowthCursor,
-    bar: Option<&Cut>,
+    prepared_floor: Option<&Cut>,
     decided_by: &mut Vec<Position>,
 ) -> Result<Growth> {
     let (floor, below) =
@@ -209,7 +213,7 @@ fn next_link(
         now.spend(1)?;
         let is_new = !record.is_in(&before.sight.view.cut);
         let is_link = matches!(&record.change, Change::Put { attrs, .. } if attrs.kind == Kind::Symlink);
-        if is_link && !record.is_hollow && below.map_or(is_new, |below| record.key < below) {
+        if is_link && !record.is_metadata_only && below.map_or(is_new, |below| record.key < below) {
             page.add(name, &record, (0, record.size()), 0)?;
             decided_by.extend(record.positions());
             end = Some(record.key);
@@ -217,7 +221,7 @@ fn next_link(
             break;
         }
     }
-    let is_freed = may_be_freed(now, before, name, end, bar)?;
+    let is_freed = may_be_freed(now, before, name, end, prepared_floor)?;
     Ok(if is_freed { Growth::Expired } else { Growth::Grew { pieces: page.pieces, next } })
 }
 
@@ -229,17 +233,17 @@ fn is_gone(record: &Record, version: &Version, shortened: Option<OrderKey>) -> b
         || version.emptied.iter().any(|emptying| emptying.takes(record))
 }
 
-/// Whether the bar, or the floor that has pruned the table, has a new record that supersedes the last gains. If none
+/// Whether the prepared floor, or the floor that has pruned the table, has a new record that supersedes the last gains. If none
 /// were found, they may have been pruned under whatever ended the file. Must come after the rows are read.
 fn may_be_freed(
     now: Reader,
     before: Reader,
     name: &[u8],
     end: Option<OrderKey>,
-    bar: Option<&Cut>,
+    prepared_floor: Option<&Cut>,
 ) -> Result<bool> {
     let (since, pruned) = (&before.sight.view.cut, now.pruned.by());
-    let floors = [Some(&*pruned.floor), bar.filter(|_| end.is_some())];
+    let floors = [Some(&*pruned.floor), prepared_floor.filter(|_| end.is_some())];
     let floors: Vec<_> = floors.into_iter().flatten().filter(|floor| !since.covers(floor)).collect();
     if floors.is_empty() {
         return Ok(false);
@@ -320,7 +324,7 @@ fn first_run(
                 };
                 let is_no_file =
                     matches!(&record.change, Change::Put { attrs, .. } if attrs.kind != Kind::File);
-                if edit.only_extends() && record.stencil.is_none() && !is_no_file {
+                if edit.only_extends() && record.byte_mask.is_none() && !is_no_file {
                     run = Some((run.map_or(record.key, |(first, _)| first), record.key));
                     is_owed |= (carries_on || matches!(record.change, Change::Append { .. }))
                         && edit.size > edit.was
@@ -383,7 +387,7 @@ fn spans(
             span.has_append |= matches!(record.change, Change::Append { .. });
         }
         match &record.change {
-            Change::Put { pieces, .. } if !record.is_hollow => {
+            Change::Put { pieces, .. } if !record.is_metadata_only => {
                 if let Some(span) = &mut open {
                     span.is_version = is_below_put && !pieces.is_empty();
                 }
@@ -392,7 +396,7 @@ fn spans(
             Change::Append { .. } => {}
             _ => is_below_put = false,
         }
-        if moves || (fold::resets(&record.change) && !record.is_hollow) {
+        if moves || (fold::resets(&record.change) && !record.is_metadata_only) {
             spans.extend(open.take().map(|span| Span { follows_an_end: true, ..span }));
         }
     })?;

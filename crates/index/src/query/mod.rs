@@ -3,12 +3,12 @@
 mod changes;
 mod growth;
 mod history;
+mod lifespan;
 mod list;
 mod lost;
 mod page;
 mod search;
 mod size;
-mod tenure;
 mod voids;
 
 use std::sync::Arc;
@@ -123,22 +123,29 @@ pub fn answer(
             }
             Query::Search(search) => Found::Searched(search::page(now, container, search, &mut decided_by)?),
             Query::Containers => Found::Containers(search::containers(now.table)?),
-            Query::Tenures { path, below, since } => {
+            Query::Lifespans { path, below, since } => {
                 let cursor = if *below {
                     let prefix = key::below(container, path.as_bytes());
                     Cursor::range(now.table, &prefix, key::past(&prefix))?
                 } else {
                     Cursor::name(now.table, &key::name(container, path.as_bytes()))?
                 };
-                Found::Tenures(tenure::tenures(now, cursor, *since, &mut decided_by)?)
+                Found::Lifespans(lifespan::lifespans(now, cursor, *since, &mut decided_by)?)
             }
             Query::Written => {
                 let prefix = key::below(container, b"");
                 Found::Written(Cursor::range(now.table, &prefix, key::past(&prefix))?.row().is_some())
             }
-            Query::Growth { path, from, bar } => {
+            Query::Growth { path, from, prepared_floor } => {
                 let name = key::name(container, path.as_bytes());
-                Found::Growth(growth::growth(now, before, &name, *from, bar.as_deref(), &mut decided_by)?)
+                Found::Growth(growth::growth(
+                    now,
+                    before,
+                    &name,
+                    *from,
+                    prepared_floor.as_deref(),
+                    &mut decided_by,
+                )?)
             }
         };
         if !matches!(found, Found::File { .. }) {

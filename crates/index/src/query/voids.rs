@@ -7,9 +7,9 @@ use plait_model::change::Verb;
 use plait_model::ids::DAY;
 use plait_model::incarnation::Write;
 use plait_model::late::Fills;
+use plait_model::lifespan::NEVER;
 use plait_model::lost::Group;
 use plait_model::query::Voided;
-use plait_model::tenure::NEVER;
 use plait_model::{OrderKey, Position, Time};
 
 use crate::absent::Absent;

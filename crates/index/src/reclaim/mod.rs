@@ -1,18 +1,18 @@
 //! Finds the blocks that are still in use, and removes the records that are dead.
 //!
-//! A pass over all records answers a survey, and leaves a census. Later surveys only bring the census up to
+//! A pass over all records answers a survey, and leaves a usage map. Later surveys only bring the usage map up to
 //! date, and a new pass replaces it whenever it cannot tell, or a pass would be quicker.
 
 mod ageing;
+mod block_table;
 mod blocks;
-mod census;
-mod ledger;
 mod pass;
 mod past;
 mod pruned;
 mod scratch;
 mod sorter;
 mod suspects;
+mod usage_map;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -24,9 +24,9 @@ use plait_model::topology::Lost;
 use plait_model::usage::{Listed, Region, Survey};
 use plait_model::{Ranges, Retained};
 
-pub use self::census::Census;
 use self::pass::Pass;
 pub use self::pruned::Pruned;
+pub use self::usage_map::UsageMap;
 use crate::absent::Absent;
 use crate::conflicts::Contested;
 use crate::error::{Error, Result};
@@ -50,7 +50,7 @@ pub struct Inquiry<'a> {
     pub listed: &'a BTreeSet<Region>,
     /// Dead records may go.
     pub prunes: bool,
-    /// Where a census may keep what does not fit in memory.
+    /// Where a usage map may keep what does not fit in memory.
     pub dir: Option<&'a Path>,
     pub tuning: &'a Tuning,
 }
@@ -79,7 +79,7 @@ impl Inquiry<'_> {
 
     /// Gives `survey` its second lists. That takes a pass of its own, which leaves nothing behind.
     pub fn list_again(&self, survey: &mut Survey) -> Result<()> {
-        let mut found = Pass::over(self, &mut Census::new(self))?.into_survey();
+        let mut found = Pass::over(self, &mut UsageMap::new(self))?.into_survey();
         for (region, usage) in survey {
             usage.shown = found.remove(region).map_or(Some(Listed::new(&Ranges::default())), |it| it.ranges);
         }
@@ -87,29 +87,29 @@ impl Inquiry<'_> {
     }
 
     /// Also says whether many records were dead, and may go.
-    pub fn answer(&self, kept: &mut Option<Census>, pruned: &Pruned) -> Result<(Survey, bool)> {
-        // A census that was left half way is of no use.
-        if let Some(mut census) = kept.take() {
-            match census.update(self) {
+    pub fn answer(&self, kept: &mut Option<UsageMap>, pruned: &Pruned) -> Result<(Survey, bool)> {
+        // A usage map that was left half way is of no use.
+        if let Some(mut usage_map) = kept.take() {
+            match usage_map.update(self) {
                 Ok(Some(survey)) => {
-                    return Ok((census.sign(survey), kept.insert(census).is_worth_pruning(self)));
+                    return Ok((usage_map.sign(survey), kept.insert(usage_map).is_worth_pruning(self)));
                 }
                 Ok(None) => {}
                 Err(error) => tracing::debug!(%error, "the index takes a new census"),
             }
         }
-        let mut census = Census::new(self);
-        let pass = Pass::over(self, &mut census)?;
-        let had_dead = census.is_worth_pruning(self);
+        let mut usage_map = UsageMap::new(self);
+        let pass = Pass::over(self, &mut usage_map)?;
+        let had_dead = usage_map.is_worth_pruning(self);
         if had_dead {
             pruned.raise(self.retained, self.history, self.lost);
             match pass.prune(self, &pruned.history()) {
-                Ok(removed) => census.pruned(removed),
+                Ok(removed) => usage_map.pruned(removed),
                 // The survey is what makes room.
-                Err(Error::NoRoom) => census.pruned(0),
+                Err(Error::NoRoom) => usage_map.pruned(0),
                 Err(error) => return Err(error),
             }
         }
-        Ok((kept.insert(census).sign(pass.into_survey()), had_dead))
+        Ok((kept.insert(usage_map).sign(pass.into_survey()), had_dead))
     }
 }

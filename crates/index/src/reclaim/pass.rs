@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::blocks::{Amounts, Blocks};
 use super::pruned::{PRUNED_BY, Pruned};
 use super::sorter::{Floor, Sorter, Use};
-use super::{Census, Inquiry};
+use super::{Inquiry, UsageMap};
 use crate::error::Result;
 use crate::key;
 use crate::record::Record;
@@ -21,7 +21,7 @@ struct Count {
     history: Amounts,
 }
 
-/// What a pass has found. It does not rest on the census, which has no room on a full disk.
+/// What a pass has found. It does not rest on the usage map, which has no room on a full disk.
 pub struct Pass {
     regions: FxHashMap<Region, Count>,
     /// How many more blocks may be listed.
@@ -31,8 +31,8 @@ pub struct Pass {
 }
 
 impl Pass {
-    /// Counts the blocks in use everywhere, lists those that are asked for, and fills `census`.
-    pub fn over(inquiry: &Inquiry, census: &mut Census) -> Result<Self> {
+    /// Counts the blocks in use everywhere, lists those that are asked for, and fills `usage_map`.
+    pub fn over(inquiry: &Inquiry, usage_map: &mut UsageMap) -> Result<Self> {
         let listed = inquiry
             .listed
             .iter()
@@ -40,7 +40,7 @@ impl Pass {
         let floor = Floor::of(inquiry.retained);
         let (room, mut sorter) = (inquiry.tuning.listed_blocks, Sorter::new(inquiry, &floor));
         let mut pass = Self { regions: listed.collect(), room, dead_in_parts: FxHashSet::default() };
-        census.fill(inquiry, &mut |key, record, position, enter| {
+        usage_map.fill(inquiry, &mut |key, record, position, enter| {
             let matters = sorter.keeps(key::name_of(key), record, position)?;
             if sorter.may_keep_bytes() {
                 record.blocks(inquiry.table, key::name_of(key), |bytes, block| {

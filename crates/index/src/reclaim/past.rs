@@ -91,7 +91,7 @@ impl<'a> Past<'a> {
             self.superseded = own.or(self.superseded);
         }
         if supersedes(&record.change) && !record.change.has_offset() {
-            self.is_renamed = record.freight.as_ref().is_some_and(|it| !it.ranges.is_empty());
+            self.is_renamed = record.moved_data.as_ref().is_some_and(|it| !it.ranges.is_empty());
         }
         self.note_writer(record, position.lane.author().site, own.is_some());
         let is_leased = |cut: &Cut| !record.partners.iter().chain([&position]).all(|&it| cut.contains(it));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use plait_model::change::{Amendment, Freight};
+use plait_model::change::{Amendment, MovedData};
 use plait_model::late::Departure;
 use plait_model::query::Detail;
 use plait_model::topology::Lost;
@@ -36,7 +36,7 @@ fn history(seed: u64, tuning: Tuning) -> (Script, Vec<Cut>) {
             (0..3, Some((file, opening))) => {
                 let began = file.stat.lineage.born.unwrap();
                 let departure = Departure { moved: file.moved, began, opening, is_last: true }.into();
-                Change::DepartedWith { departure, freight: Freight::of(&file.pieces, 0).into() }
+                Change::DepartedWith { departure, moved_data: MovedData::of(&file.pieces, 0).into() }
             }
             (3, Some((_, born))) => Change::ToFile { born, amendment: Amendment::Clear },
             (4, _) => Change::Truncate { size: 4 },

@@ -244,14 +244,14 @@ fn a_second_rename_leaves_behind_no_write_to_the_file_that_the_first_took() {
 }
 
 #[test]
-fn a_tenure_lasts_while_the_lives_of_names_overlap() {
+fn a_lifespan_lasts_while_the_lives_of_names_overlap() {
     let mut script = Script::new(Replica::in_memory());
     let reach = |script: &Script, path, below, since| match script
         .now()
-        .ask(Query::Tenures { path: rig::path(path), below, since })
+        .ask(Query::Lifespans { path: rig::path(path), below, since })
         .found
     {
-        Found::Tenures(tenures) => plait_model::tenure::reach(tenures, since),
+        Found::Lifespans(lifespans) => plait_model::lifespan::reach(lifespans, since),
         other => panic!("{other:?}"),
     };
     for (time, path, is_put) in [
@@ -266,6 +266,6 @@ fn a_tenure_lasts_while_the_lives_of_names_overlap() {
         script.write(0, time, path, if is_put { put(Vec::new()) } else { Change::Delete });
     }
     let ends = [0, 1, 4, 6, 7].map(|since| reach(&script, "d", true, key(since, 0)));
-    assert_eq!(ends, [key(0, 0), key(6, 0), key(6, 0), key(6, 0), plait_model::tenure::NEVER]);
+    assert_eq!(ends, [key(0, 0), key(6, 0), key(6, 0), key(6, 0), plait_model::lifespan::NEVER]);
     assert_eq!(reach(&script, "d/b", false, key(1, 0)), key(4, 0));
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use plait_model::change::{Amendment, Freight};
+use plait_model::change::{Amendment, MovedData};
 use plait_model::late::Departure;
 use plait_model::query::{Detail, Found, Query};
 use plait_model::topology::Lost;
@@ -240,8 +240,8 @@ fn departure(s: &Script, lost: &[Lost]) -> (Change, Vec<Piece>) {
     let file = Asker { lost, ..s.now() }.file("f", Detail::Layout).0.unwrap();
     let (began, opening) = (file.stat.lineage.born.unwrap(), file.stat.lineage.opening().unwrap());
     let departure = Departure { moved: file.moved, began, opening, is_last: true }.into();
-    let freight = Freight::of(&file.pieces, lost.len() as u32).into();
-    (Change::DepartedWith { departure, freight }, file.pieces)
+    let moved_data = MovedData::of(&file.pieces, lost.len() as u32).into();
+    (Change::DepartedWith { departure, moved_data }, file.pieces)
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Writes that do not show: what is listed, what its copy has, and for how long its bytes are kept.
 
-use plait_model::change::{Amendment, Freight};
+use plait_model::change::{Amendment, MovedData};
 use plait_model::late::Departure;
 use plait_model::lost::{Dismissal, Form, Group, Hidden, LostQuery, Unsaved};
 use plait_model::query::{Detail, Found, Query};
@@ -110,9 +110,9 @@ fn void_writes_are_listed_and_kept_until_they_are_dismissed() {
 fn a_void_write_outlasts_all_that_follows_at_its_path() {
     let rotate = |script: &mut Script| {
         store(script, 1, 4, append(300, 4));
-        depart(script, 1, 5, Freight::default());
+        depart(script, 1, 5, MovedData::default());
     };
-    let sequels: [&dyn Fn(&mut Script); 6] = [
+    let later_changes: [&dyn Fn(&mut Script); 6] = [
         &rotate,
         &|script| store(script, 1, 4, Change::Delete),
         &|script| store(script, 1, 4, put(Vec::new())),
@@ -120,11 +120,13 @@ fn a_void_write_outlasts_all_that_follows_at_its_path() {
         &|script| store(script, 1, 4, Change::EnsureDir { mtime: None }),
         &|script| store(script, 1, 4, Change::Truncate { size: 0 }.to_file(BORN)),
     ];
-    for (sequel, end) in sequels.iter().flat_map(|it| [(it, Change::Delete), (it, Change::Rewrite)]) {
+    for (later_change, end) in
+        later_changes.iter().flat_map(|it| [(it, Change::Delete), (it, Change::Rewrite)])
+    {
         let mut script = script();
         script.write(0, 2, "f", end);
         store(&mut script, 1, 3, write_at(0, vec![data(200, 4)]).to_file(BORN));
-        sequel(&mut script);
+        later_change(&mut script);
         script.write(0, 6, "f", Change::Delete);
         let copy = (Form::Writes, bytes(&[data(200, 4)]));
         assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]));
@@ -139,19 +141,19 @@ fn a_void_write_outlasts_all_that_follows_at_its_path() {
 fn a_void_write_is_kept_whenever_the_records_that_made_it_void_are_pruned() {
     let rotate = |script: &mut Script, time| {
         store(script, 0, time, append(300, 4));
-        depart(script, 0, time + 1, Freight::default());
+        depart(script, 0, time + 1, MovedData::default());
     };
-    let sequels: [&dyn Fn(&mut Script); 4] = [
+    let later_changes: [&dyn Fn(&mut Script); 4] = [
         &|script| store(script, 0, 6, Change::Delete),
         &|script| store(script, 0, 6, put(Vec::new())),
         &|script| rotate(script, 6),
         &|script| rotate(script, 3),
     ];
-    for (number, sequel) in sequels.iter().enumerate() {
+    for (number, later_change) in later_changes.iter().enumerate() {
         for end in [Change::Delete, put(Vec::new()), Change::Rewrite] {
             let mut script = script();
             script.write(0, 2, "f", end.clone());
-            sequel(&mut script);
+            later_change(&mut script);
             script.cut.time = 7;
             assert_eq!(kept(&script), [0; 0]);
             store(&mut script, 1, 5, write_at(0, vec![data(200, 4)]).to_file(BORN));
@@ -208,7 +210,7 @@ fn a_rename_takes_no_void_write_whose_writer_has_since_truncated_the_file() {
     store(&mut script, 1, 3, write_at(0, vec![data(200, 4)]).to_file(BORN));
     let amendment = Amendment::TruncateToZero { seen: None };
     store(&mut script, 1, 4, Change::ToFile { born: BORN, amendment });
-    depart(&mut script, 2, 5, Freight::default());
+    depart(&mut script, 2, 5, MovedData::default());
     let copy = (Form::Writes, bytes(&[data(200, 4)]));
     assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]));
 }
@@ -218,7 +220,7 @@ fn a_rename_takes_no_write_that_had_lost_to_a_rewrite_though_an_unseen_put_voids
     let mut script = script();
     script.write(0, 2, "f", Change::Rewrite);
     store(&mut script, 1, 4, write_at(0, vec![data(200, 4)]).to_file(BORN));
-    depart(&mut script, 1, 5, Freight::default());
+    depart(&mut script, 1, 5, MovedData::default());
     script.write(2, 3, "f", put(Vec::new()));
     let copy = (Form::Writes, bytes(&[data(200, 4)]));
     assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]));
@@ -237,7 +239,7 @@ fn a_write_that_lost_to_a_truncation_is_kept_though_a_stale_rename_voids_that() 
     );
     store(&mut script, 1, 4, write_at(0, vec![data(200, 4)]).to_file(OrderKey { time: 2, session: 1 }));
     script.write(1, 5, "f", Change::Rewrite);
-    depart(&mut script, 0, 6, Freight::default());
+    depart(&mut script, 0, 6, MovedData::default());
     let departure = Box::new(Departure { moved, began: BORN, opening: BORN, is_last: true });
     script.write(2, 7, "f", Change::Departed(departure));
     assert!(is_in_status(&script.now()));
@@ -246,11 +248,11 @@ fn a_write_that_lost_to_a_truncation_is_kept_though_a_stale_rename_voids_that() 
 }
 
 /// Renames `f` as a session would that sees everything.
-fn depart(script: &mut Script, writer: u64, time: u64, freight: Freight) {
+fn depart(script: &mut Script, writer: u64, time: u64, moved_data: MovedData) {
     let file = script.now().file("f", Detail::Layout).0.unwrap();
     let (began, opening) = (file.stat.lineage.born.unwrap(), file.stat.lineage.opening().unwrap());
     let departure = Box::new(Departure { moved: file.moved, began, opening, is_last: true });
-    script.write(writer, time, "f", Change::DepartedWith { departure, freight: freight.into() });
+    script.write(writer, time, "f", Change::DepartedWith { departure, moved_data: moved_data.into() });
 }
 
 fn is_in_status(asker: &Asker) -> bool {
@@ -263,7 +265,7 @@ fn a_write_that_showed_or_was_renamed_is_not_kept() {
         let mut script = script();
         store(&mut script, 1, 3, append(200, 4).to_file(BORN));
         if is_renamed {
-            depart(&mut script, 1, 4, Freight::default());
+            depart(&mut script, 1, 4, MovedData::default());
         }
         script.write(0, if is_renamed { 2 } else { 4 }, "f", Change::Delete);
         assert_eq!((copies(&script.now()), kept(&script)), (vec![], vec![]));
@@ -277,7 +279,7 @@ fn a_write_in_the_late_file_of_an_undone_rename_is_not_listed() {
     let mut script = Script::new(Replica::in_memory());
     script.write(2, 0, "f", put(vec![data(300, 4)]));
     script.write(0, 1, "f", put(vec![data(100, 4)]));
-    depart(&mut script, 0, 3, Freight::of(&[data(100, 4)], 0));
+    depart(&mut script, 0, 3, MovedData::of(&[data(100, 4)], 0));
     store(&mut script, 1, 4, append(200, 4).to_file(BORN));
     let asker = Asker { lost: &lost, ..script.now() };
     assert_eq!((asker.list("", true, 9).0.len(), copies(&asker)), (2, vec![]));
@@ -339,7 +341,7 @@ fn a_write_in_a_late_file_is_not_listed_and_goes_with_that() {
     let mut script = script();
     let moved = script.now().file("f", Detail::Layout).0.unwrap().moved;
     let departure = Box::new(Departure { moved, began: BORN, opening: BORN, is_last: true });
-    script.write(0, 2, "f", Change::DepartedWith { departure, freight: Box::<Freight>::default() });
+    script.write(0, 2, "f", Change::DepartedWith { departure, moved_data: Box::<MovedData>::default() });
     store(&mut script, 1, 3, append(200, 4).to_file(BORN));
     assert_eq!((copies(&script.now()), kept(&script)), (vec![], vec![200]));
     let late = script.now().list("", true, 9).0.remove(0).stat.path;

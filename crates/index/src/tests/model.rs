@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use plait_model::byte_mask::ByteMask;
 use plait_model::change::Amendment;
 use plait_model::cut::EVERY_LOG;
 use plait_model::query::{Detail, Event, Share, Stat};
-use plait_model::stencil::Stencil;
 use plait_model::topology::Lost;
 use plait_model::{Attrs, Change, Cut, Kind, LaneCut, LaneId, Moved, OrderKey, Piece, Position, View};
 use proptest::prelude::*;
@@ -115,8 +115,8 @@ impl World {
             .skip(offset)
             .map(piece)
             .collect();
-        let stencil = Stencil::new((0..30).filter(|_| self.rng.random_bool(0.5)), under).into();
-        Change::ToFile { born, amendment: Amendment::Patch { offset: offset as u64, pieces, stencil } }
+        let byte_mask = ByteMask::new((0..30).filter(|_| self.rng.random_bool(0.5)), under).into();
+        Change::ToFile { born, amendment: Amendment::Patch { offset: offset as u64, pieces, byte_mask } }
     }
 
     fn began_a_file(&self, born: OrderKey) -> bool {

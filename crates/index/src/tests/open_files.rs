@@ -350,7 +350,7 @@ fn the_start_of_an_encoded_change_says_what_it_does() {
         (Change::Delete, Verb::Delete),
         (set.clone(), Verb::SetAttrs),
         (Change::MovedAway(Moved::default()), Verb::MovedAway),
-        (Change::DepartedWith { departure: Box::default(), freight: Box::default() }, Verb::MovedAway),
+        (Change::DepartedWith { departure: Box::default(), moved_data: Box::default() }, Verb::MovedAway),
         (put(Vec::new()).in_parts(0, 1), Verb::Put),
         (Change::Departed(Box::default()).in_parts(0, 1), Verb::MovedAway),
         (Change::Rewrite, Verb::Rewrite),

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use plait_model::change::{Amendment, Freight};
+use plait_model::byte_mask::ByteMask;
+use plait_model::change::{Amendment, MovedData};
 use plait_model::late::Departure;
 use plait_model::query::{Ask, Detail, Found, Growth, GrowthCursor, Query};
 use plait_model::retained::Kept;
-use plait_model::stencil::Stencil;
 use plait_model::usage::Region;
 use plait_model::{Change, Cut, LaneCut, LaneId, Moved, OrderKey, Ranges, Retained};
 use proptest::prelude::*;
@@ -63,9 +63,13 @@ fn a_files_last_gains_are_given_until_the_floor_may_have_its_end() {
         script.write(0, 2, "f", append(200, 4));
         let grown = script.cut.clone();
         script.write(2, 3, "f", end);
-        let ask = |bar: &Cut| {
+        let ask = |prepared_floor: &Cut| {
             let from = Some(GrowthCursor { has_ended: true, ..GrowthCursor::default() });
-            let query = Query::Growth { path: rig::path("f"), from, bar: Some(bar.clone().into()) };
+            let query = Query::Growth {
+                path: rig::path("f"),
+                from,
+                prepared_floor: Some(prepared_floor.clone().into()),
+            };
             script.since(&since).ask(query).found
         };
         assert_eq!(ids(&script, &retained(&grown, &[])), [100, 200]);
@@ -244,8 +248,8 @@ fn a_patch_frees_the_block_that_it_repeats_and_no_other_writers() {
     let mut script = Script::new(Replica::in_memory());
     script.write(0, 1, "f", put(vec![data(100, 8)]));
     script.write(1, 2, "f", write_at(1, 200, 2));
-    let stencil = Stencil::new([0, 2, 4], vec![data(100, 8)]).into();
-    let amendment = Amendment::Patch { offset: 0, pieces: vec![data(300, 8)], stencil };
+    let byte_mask = ByteMask::new([0, 2, 4], vec![data(100, 8)]).into();
+    let amendment = Amendment::Patch { offset: 0, pieces: vec![data(300, 8)], byte_mask };
     script.write(0, 3, "f", Change::ToFile { born: OrderKey { time: 1, session: 0 }, amendment });
     assert_eq!(ids(&script, &retained(&script.cut, &[])), [200, 300]);
     let pieces = script.now().file("f", Detail::Layout).0.unwrap().pieces;
@@ -392,7 +396,7 @@ proptest! {
     }
 
     #[test]
-    fn a_census_finds_just_what_a_pass_would(seed: u64, on_disk in prop::bool::weighted(0.3)) {
+    fn a_usage_map_finds_just_what_a_pass_would(seed: u64, on_disk in prop::bool::weighted(0.3)) {
         let dir = tempfile::tempdir().unwrap();
         let open = || Replica::open_tuned(dir.path(), Tuning { buffer_bytes: 1000, ..rig::tiny() }).unwrap();
         compare_with_a_pass(seed, if on_disk { open() } else { Replica::in_memory_tuned(rig::tiny()) });
@@ -407,7 +411,12 @@ fn a_snapshot_keeps_a_block_that_a_rename_took_while_the_site_lacks_it() {
     let began = OrderKey { time: 1, session: 0 };
     let departure = Departure { moved: file.moved, began, opening: began, is_last: true }.into();
     // The new path is another shard's, and may have been deleted.
-    script.write(0, 2, "f", Change::DepartedWith { departure, freight: Freight::of(&file.pieces, 0).into() });
+    script.write(
+        0,
+        2,
+        "f",
+        Change::DepartedWith { departure, moved_data: MovedData::of(&file.pieces, 0).into() },
+    );
     let (retained, lacked) =
         (retained(&script.cut, &[&snapshot]), Arc::new([(LaneId(1), 100..104)].into_iter().collect()));
     let survey = script.replica.survey_twice(

@@ -62,7 +62,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
     let mut file = Folded::default();
     for (&key, change) in changes.iter().filter(|(key, _)| !is_moved(**key)) {
         let truncates_to_zero = change.truncates_to_zero();
-        let (stencil, has_seen) = (change.stencil(), change.seen().is_some());
+        let (byte_mask, has_seen) = (change.byte_mask(), change.seen().is_some());
         let (mut change, to_file) = match change {
             &&Change::EnsureDir { mtime } if file.stat.is_none() => {
                 let attrs = plait_model::Attrs { kind: Kind::Directory, mtime, ..Default::default() };
@@ -167,9 +167,9 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         let was = file.bytes.len();
         let at = offset.filter(|_| !new.is_empty()).unwrap_or(was);
         file.bytes.resize(size.unwrap_or(was.max(at + new.len())), None);
-        let changed = stencil.map(|it| it.changed(0..u64::MAX).collect::<Vec<_>>());
+        let changed = byte_mask.map(|it| it.changed(0..u64::MAX).collect::<Vec<_>>());
         let under =
-            bytes(&stencil.iter().flat_map(|it| it.under(0)).map(|(_, piece)| piece).collect::<Vec<_>>());
+            bytes(&byte_mask.iter().flat_map(|it| it.under(0)).map(|(_, piece)| piece).collect::<Vec<_>>());
         for (number, (byte, new)) in file.bytes.iter_mut().skip(at).zip(&new).enumerate() {
             if changed.as_ref().is_none_or(|it| it.contains(&(number as u64)))
                 || under.get(number) == Some(byte)
@@ -177,7 +177,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                 *byte = *new;
             }
         }
-        let extends = stencil.is_none() && at >= was && file.bytes.len() >= was;
+        let extends = byte_mask.is_none() && at >= was && file.bytes.len() >= was;
         file.writes.insert(key, extends.then(|| file.bytes[was..].to_vec()));
         file.evident.push(key);
         let stat = file.stat.as_mut().unwrap();

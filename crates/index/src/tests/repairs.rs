@@ -12,7 +12,7 @@ use super::rig::*;
 use crate::{Effect, Replica, affected_files};
 
 const OLD: OrderKey = OrderKey { time: 1, session: 0 };
-const HOLLOW: OrderKey = OrderKey { time: 2, session: 0 };
+const METADATA_ONLY: OrderKey = OrderKey { time: 2, session: 0 };
 const LOSER: u8 = 0;
 const SURVIVOR: u8 = 1;
 
@@ -56,25 +56,28 @@ fn after(changes: &[(u8, Change)], lost: &[Lost]) -> Vec<u64> {
 #[test]
 fn a_repair_counts_after_an_undated_loss() {
     for site in [LOSER, SURVIVOR] {
-        for first in [emptying().to_file(HOLLOW), emptying(), Change::Rewrite] {
-            assert_eq!(after(&[(site, first), (site, append(300, 4).to_file(HOLLOW))], &lost(0)), [300]);
+        for first in [emptying().to_file(METADATA_ONLY), emptying(), Change::Rewrite] {
+            assert_eq!(
+                after(&[(site, first), (site, append(300, 4).to_file(METADATA_ONLY))], &lost(0)),
+                [300]
+            );
         }
     }
-    assert_eq!(after(&[(SURVIVOR, overwrite(300).to_file(HOLLOW))], &lost(0)), [300]);
-    assert_eq!(after(&[(SURVIVOR, append(300, 4).to_file(HOLLOW))], &lost(0)), [200, 300]);
+    assert_eq!(after(&[(SURVIVOR, overwrite(300).to_file(METADATA_ONLY))], &lost(0)), [300]);
+    assert_eq!(after(&[(SURVIVOR, append(300, 4).to_file(METADATA_ONLY))], &lost(0)), [200, 300]);
 }
 
 #[test]
 fn the_earlier_file_stays_if_nobody_can_have_repaired_its_successor() {
-    assert_eq!(after(&[(LOSER, overwrite(300).to_file(HOLLOW))], &lost(0)), [100]);
+    assert_eq!(after(&[(LOSER, overwrite(300).to_file(METADATA_ONLY))], &lost(0)), [100]);
     for time in [Lost::NEVER_SHOWN, 9] {
-        assert_eq!(after(&[(SURVIVOR, emptying().to_file(HOLLOW))], &lost(time)), [100]);
+        assert_eq!(after(&[(SURVIVOR, emptying().to_file(METADATA_ONLY))], &lost(time)), [100]);
     }
 }
 
 #[test]
 fn the_earlier_file_stays_if_it_was_written_to_after_it_came_back() {
-    let changes = [overwrite(300).to_file(HOLLOW), append(400, 4).to_file(OLD)];
+    let changes = [overwrite(300).to_file(METADATA_ONLY), append(400, 4).to_file(OLD)];
     assert_eq!(after(&changes.map(|change| (SURVIVOR, change)), &lost(0)), [100, 400]);
 }
 
@@ -82,12 +85,12 @@ fn the_earlier_file_stays_if_it_was_written_to_after_it_came_back() {
 fn a_repaired_file_reads_the_same_whatever_was_read_before() {
     let changes = [
         (SURVIVOR, append(300, 4)),
-        (LOSER, append(400, 4).to_file(HOLLOW)),
-        (SURVIVOR, overwrite(500).to_file(HOLLOW)),
+        (LOSER, append(400, 4).to_file(METADATA_ONLY)),
+        (SURVIVOR, overwrite(500).to_file(METADATA_ONLY)),
         (SURVIVOR, Change::Rewrite),
         (SURVIVOR, overwrite(600).to_file(OLD)),
-        (LOSER, overwrite(700).to_file(HOLLOW)),
-        (LOSER, append(800, 4).to_file(HOLLOW)),
+        (LOSER, overwrite(700).to_file(METADATA_ONLY)),
+        (LOSER, append(800, 4).to_file(METADATA_ONLY)),
         (SURVIVOR, overwrite(900).to_file(OLD)),
         (SURVIVOR, append(1000, 4)),
     ];
@@ -137,13 +140,16 @@ fn an_upgrade_names_a_lost_put_only_if_a_repair_of_it_changes() {
         |changes: &[(u8, Change)]| effects(&history(Replica::in_memory(), changes).0, &lost(0), &[]);
     assert_eq!(effects_after(&[]), [None; 8]);
     assert_eq!(effects_after(&[(SURVIVOR, Change::Rewrite), (SURVIVOR, append(300, 4))]), [None; 8]);
-    assert_eq!(effects_after(&[(LOSER, overwrite(300).to_file(HOLLOW))]), only_from(1..=4, Effect::Contents));
+    assert_eq!(
+        effects_after(&[(LOSER, overwrite(300).to_file(METADATA_ONLY))]),
+        only_from(1..=4, Effect::Contents)
+    );
 }
 
 /// Every release writes these same records. 0.7.0 showed the blocks 100 and 400.
 #[test]
 fn an_append_by_path_keeps_a_repair_and_an_upgrade_from_0_7_0_names_it() {
-    let changes = [emptying().to_file(HOLLOW), append(300, 4).to_file(HOLLOW), append(400, 4)];
+    let changes = [emptying().to_file(METADATA_ONLY), append(300, 4).to_file(METADATA_ONLY), append(400, 4)];
     let (replica, lanes) = history(Replica::in_memory(), &changes.map(|change| (SURVIVOR, change)));
     assert_eq!(read(&replica, lanes, &lost(0)).unwrap(), [300, 400]);
     assert_eq!(effects(&replica, &lost(0), &[]), only_from(5..=7, Effect::Contents));

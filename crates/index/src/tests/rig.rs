@@ -34,7 +34,7 @@ pub fn tiny() -> Tuning {
         recent_bytes: 1500,
         buffer_bytes: 6000,
         file_bytes: 3000,
-        census_bytes: 100,
+        usage_map_bytes: 100,
         ..Tuning::default()
     }
 }
@@ -234,7 +234,7 @@ impl Asker<'_> {
     fn growth_from(&self, name: &str, mut from: Option<GrowthCursor>) -> (Option<Vec<Byte>>, Vec<Position>) {
         let (mut gained, mut positions) = (Vec::new(), Vec::new());
         loop {
-            let answer = self.ask(Query::Growth { path: path(name), from, bar: None });
+            let answer = self.ask(Query::Growth { path: path(name), from, prepared_floor: None });
             positions.extend(answer.decided_by);
             match answer.found {
                 Found::Growth(Growth::Replaced) if from.is_none() => return (None, positions),

@@ -306,7 +306,7 @@ fn sizes_stop_at_the_limit() {
                 ..Default::default()
             });
             assert!(matches!(
-                s.since(&before).ask(Query::Growth { path: path("f"), from, bar: None }).found,
+                s.since(&before).ask(Query::Growth { path: path("f"), from, prepared_floor: None }).found,
                 Found::Growth(_)
             ));
         }

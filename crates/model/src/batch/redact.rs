@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::{Batch, BatchIndex, Header, Outline};
 use crate::codec::{Damaged, checksum};
-use crate::thinned::Remains;
+use crate::compacted::Remains;
 use crate::{Block, LaneId, Offset, Piece, stored};
 
 /// The container that a record or a hint belongs to. A snapshot's is in the folder that is named after that.
@@ -75,8 +75,8 @@ impl Batch {
         }
         let header =
             Header { data_checksum: checksum(&data), index_checksum: checksum(&encoded), ..self.header };
-        Ok(match self.is_thinned() {
-            true => Batch::thinned(
+        Ok(match self.is_compacted() {
+            true => Batch::compacted(
                 &Outline { header, index: encoded.into() },
                 &Remains { ranges, bytes: data.into() },
             ),
@@ -135,10 +135,10 @@ mod tests {
     fn the_barred_writes_go_and_all_else_keeps_its_place() {
         let whole = mixed();
         let freed = Ranges::from_iter(std::iter::once(HEADER as u64 + 7..HEADER as u64 + 9));
-        let thinned = Batch::thinned(&whole.outline(), &whole.remains().without(&freed));
+        let compacted = Batch::compacted(&whole.outline(), &whole.remains().without(&freed));
         let count =
             |batch: &Batch, word: &[u8]| batch.bytes.windows(word.len()).filter(|it| *it == word).count();
-        for batch in [whole, thinned] {
+        for batch in [whole, compacted] {
             let shipped = batch.clone().without(|it| it == "genomes").unwrap();
             let shipped = Batch::parse_shipped(&shipped.bytes, LANE, 0).unwrap();
             assert_eq!(

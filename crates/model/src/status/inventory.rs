@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::Testimony;
+use super::WitnessState;
 use crate::ranges::LaneRanges;
 use crate::topology::Lost;
 use crate::{Container, Cut, LaneId, NodeId, Offset, Ranges, SiteId, Topology};
@@ -29,7 +29,7 @@ pub struct Holdings {
     /// All that is on its disk.
     pub batches: LaneRanges,
     /// The batches that may lack bytes which records name and another node has.
-    pub hollow: LaneRanges,
+    pub metadata_only: LaneRanges,
     /// Those of them at which it has yet to look.
     pub unchecked: LaneRanges,
     /// The batches that it has in memory, on their way to its disk.
@@ -57,7 +57,7 @@ impl Holdings {
 
     /// What it is sure to have with its bytes.
     pub fn copies(&self) -> LaneRanges {
-        self.batches.clone().without(&self.hollow).without(&self.gone)
+        self.batches.clone().without(&self.metadata_only).without(&self.gone)
     }
 }
 
@@ -78,11 +78,11 @@ impl Inventory {
 
     /// See [`crate::topology::Site::hiding`].
     pub fn hiding(&self, topology: &Topology) -> Vec<NodeId> {
-        let testimony = |node| match self.nodes.get(&node) {
-            Some(holdings) => Testimony::of_one_that_answers(holdings.is_in_doubt),
-            None => Testimony::Silent,
+        let witness_state = |node| match self.nodes.get(&node) {
+            Some(holdings) => WitnessState::of_one_that_answers(holdings.is_in_doubt),
+            None => WitnessState::Silent,
         };
-        topology.site(self.site).map_or(Vec::new(), |site| site.hiding(testimony))
+        topology.site(self.site).map_or(Vec::new(), |site| site.hiding(witness_state))
     }
 
     /// What the nodes have with its bytes, but for `leaving`.
@@ -146,12 +146,12 @@ pub fn declaration(ranges: &LaneRanges, sites: &[Inventory]) -> Vec<Lost> {
 }
 
 /// The parts of `listed` that no node of the sites is known to have. Bytes inside a held batch count as absent only at a
-/// node that has sought them everywhere, or whose copy is hollow.
+/// node that has sought them everywhere, or whose copy is metadata-only.
 pub fn held_nowhere(listed: LaneRanges, sites: &[Inventory]) -> LaneRanges {
     let nodes = || sites.iter().flat_map(|site| site.nodes.values());
     let gone: LaneRanges = nodes().flat_map(|holdings| holdings.gone.iter()).collect();
     nodes().fold(listed, |left, holdings| {
-        // A hollow batch still has its records.
+        // A metadata-only batch still has its records.
         let records = holdings.batches.clone().without(&gone);
         left.without(&holdings.copies()).without(&records)
     })
@@ -164,7 +164,7 @@ mod tests {
     #[test]
     fn a_copy_that_is_unchecked_may_have_what_others_call_gone() {
         let of = |range| LaneRanges::from_iter([(LaneId(7), range)]);
-        let sought = Holdings { batches: of(0..100), hollow: of(0..100), ..Holdings::default() };
+        let sought = Holdings { batches: of(0..100), metadata_only: of(0..100), ..Holdings::default() };
         let unchecked = Holdings { unchecked: of(0..100), ..sought.clone() };
         assert!(sought.may_have(&of(40..60)).is_empty());
         assert_eq!(unchecked.may_have(&of(40..60)), of(40..60));

@@ -10,7 +10,7 @@ use crate::NodeId;
 use crate::topology::Site;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Testimony {
+pub enum WitnessState {
     Silent,
     /// It answers, but may be on an empty or older disk.
     InDoubt,
@@ -18,7 +18,7 @@ pub enum Testimony {
     Witness,
 }
 
-impl Testimony {
+impl WitnessState {
     pub fn of_one_that_answers(is_in_doubt: bool) -> Self {
         if is_in_doubt { Self::InDoubt } else { Self::Witness }
     }
@@ -27,14 +27,14 @@ impl Testimony {
 impl Site {
     /// The silent nodes that may have the only copy of an acknowledged write. If there are none, each such write that
     /// still exists is published, or on the disk of a node that answers.
-    pub fn hiding(&self, testimony: impl Fn(NodeId) -> Testimony) -> Vec<NodeId> {
-        let unsure = self.members().filter(|&(node, _)| testimony(node) != Testimony::Witness);
+    pub fn hiding(&self, witness_state: impl Fn(NodeId) -> WitnessState) -> Vec<NodeId> {
+        let unsure = self.members().filter(|&(node, _)| witness_state(node) != WitnessState::Witness);
         let mut machines = unsure.clone().map(|(_, member)| &member.machine);
         let first = machines.next();
         if machines.all(|machine| Some(machine) == first) {
             return Vec::new();
         }
-        unsure.map(|(node, _)| node).filter(|&node| testimony(node) == Testimony::Silent).collect()
+        unsure.map(|(node, _)| node).filter(|&node| witness_state(node) == WitnessState::Silent).collect()
     }
 
     /// What an operator can do about nodes that are [hiding](Self::hiding).
@@ -56,7 +56,7 @@ impl Site {
 
 #[cfg(test)]
 mod tests {
-    use super::Testimony::*;
+    use super::WitnessState::*;
     use crate::SiteId;
     use crate::topology::{Member, MemberState, Site};
 

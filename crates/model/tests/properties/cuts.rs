@@ -108,15 +108,15 @@ proptest! {
     }
 
     #[test]
-    fn an_abridged_cut_is_restored_exactly_or_not_at_all(view in cut(), floor in cut(), bar in cut(), leased: bool) {
+    fn an_abridged_cut_is_restored_exactly_or_not_at_all(view in cut(), floor in cut(), prepared_floor in cut(), leased: bool) {
         let (view, floor) = (Cut { retired: 0, ..join(&view, &floor) }, Arc::new(floor));
-        let maker = Pledge { bar: floor.clone(), retained: Arc::new(Retained { floor, ..Retained::default() }), ..Pledge::default() };
-        let mut bar = join(&bar, &maker.bar);
+        let maker = Pledge { prepared_floor: floor.clone(), retained: Arc::new(Retained { floor, ..Retained::default() }), ..Pledge::default() };
+        let mut prepared_floor = join(&prepared_floor, &maker.prepared_floor);
         if leased {
-            bar.meet(&view);
+            prepared_floor.meet(&view);
         }
         let short = maker.abridge(&view);
-        let restored = Pledge { bar: bar.into(), ..Pledge::default() }.restore(&short);
+        let restored = Pledge { prepared_floor: prepared_floor.into(), ..Pledge::default() }.restore(&short);
         prop_assert!(restored == Some(view) || (restored.is_none() && !leased));
     }
 

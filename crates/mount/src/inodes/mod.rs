@@ -4,9 +4,9 @@
 //! made through the mount. It becomes a file of its own when a write by path changes it and not the others.
 
 mod directory;
+mod linked_names;
 mod open;
 mod table;
-mod twins;
 mod unconfirmed;
 
 use std::hash::{BuildHasher, RandomState};
@@ -45,19 +45,19 @@ pub struct Inode {
     /// As last seen.
     pub stat: Stat,
     /// Its other names, each as last seen.
-    pub twins: Vec<Stat>,
+    pub linked_names: Vec<Stat>,
     /// The kernel may have found it under another name than the one that is left.
-    pub has_had_twins: bool,
-    /// It has got twins in the middle of its writes, and its first name may be the only one that has them all.
+    pub has_had_linked_names: bool,
+    /// It has got linked names in the middle of its writes, and its first name may be the only one that has them all.
     pub is_uneven: bool,
     /// When this mount last linked it.
     pub linked_at: Option<Time>,
     /// How many of its names this mount has removed since there were too many to list.
     pub unlinked: u32,
-    /// The names that someone else has taken from it while it had unconfirmed writes, if it has had twins. Each is with
+    /// The names that someone else has taken from it while it had unconfirmed writes, if it has had linked names. Each is with
     /// where it began. A renamed one lives on, and gets no more of its writes.
     pub taken: Vec<(Path, OrderKey)>,
-    /// The name that a twin has stood in for, until the file changes. Its version may be of that name.
+    /// The name that a linked name has stood in for, until the file changes. Its version may be of that name.
     former: Option<Stat>,
     pub link: Link,
     /// This mount has created it, and others' listings do not wait for that yet.
@@ -75,8 +75,8 @@ impl Inode {
         Self {
             open: Open::new(stat.size),
             stat,
-            twins: Vec::new(),
-            has_had_twins: false,
+            linked_names: Vec::new(),
+            has_had_linked_names: false,
             is_uneven: false,
             linked_at: None,
             unlinked: 0,
@@ -93,7 +93,7 @@ impl Inode {
 
     /// How many names it has.
     pub fn links(&self) -> u32 {
-        u32::from(self.is_named()) + self.twins.len() as u32
+        u32::from(self.is_named()) + self.linked_names.len() as u32
     }
 
     /// How many references the kernel has.
@@ -115,9 +115,12 @@ impl Inode {
 
     /// Those, as the target of one operation.
     pub fn target(&self) -> Target {
-        let twins = self.twins.iter().filter_map(|twin| Some((twin.path.clone(), twin.lineage.opening()?)));
+        let linked_names = self
+            .linked_names
+            .iter()
+            .filter_map(|linked_name| Some((linked_name.path.clone(), linked_name.lineage.opening()?)));
         let born = self.stat.lineage.opening().filter(|_| !self.stat.is_dir());
-        Target { path: self.stat.path.clone(), born, twins: twins.collect() }
+        Target { path: self.stat.path.clone(), born, linked_names: linked_names.collect() }
     }
 
     /// A rewrite goes to whatever has the path in the end. That of a hard link must spare a file that has taken one of its names.
@@ -127,30 +130,37 @@ impl Inode {
             let born = if lineage.readmitted.is_some() { lineage.born } else { lineage.opening() };
             Some(incarnation::alias(born.filter(|_| born != UNSTAMPED).or(lineage.born)?, random))
         };
-        let twins: Vec<_> = self.twins.iter().filter_map(|it| Some((it.path.clone(), alias(it)?))).collect();
-        Target { path: self.stat.path.clone(), born: alias(&self.stat).filter(|_| !twins.is_empty()), twins }
+        let linked_names: Vec<_> =
+            self.linked_names.iter().filter_map(|it| Some((it.path.clone(), alias(it)?))).collect();
+        Target {
+            path: self.stat.path.clone(),
+            born: alias(&self.stat).filter(|_| !linked_names.is_empty()),
+            linked_names,
+        }
     }
 
     /// Its later changes follow a rewrite that has just been queued.
     pub fn rewrite(&mut self, target: &Target) {
-        for (name, (_, born)) in [&mut self.stat].into_iter().chain(&mut self.twins).zip(target.names()) {
+        for (name, (_, born)) in
+            [&mut self.stat].into_iter().chain(&mut self.linked_names).zip(target.names())
+        {
             (name.lineage.rewritten, name.lineage.readmitted) = (UNSTAMPED, born);
         }
     }
 
     pub fn names(&self) -> impl Iterator<Item = &Stat> {
-        [&self.stat].into_iter().chain(&self.twins)
+        [&self.stat].into_iter().chain(&self.linked_names)
     }
 
     fn name_mut(&mut self, path: &Path) -> Option<&mut Stat> {
-        [&mut self.stat].into_iter().chain(&mut self.twins).find(|name| name.path == *path)
+        [&mut self.stat].into_iter().chain(&mut self.linked_names).find(|name| name.path == *path)
     }
 
     /// Whether `now` shows a change of bytes under one of several names. Only a look at all of them tells what that means.
     pub fn needs_all_names(&self, now: &Stat) -> bool {
         let has_changed = |old: &Stat| old.path == now.path && old.lineage != now.lineage;
         // Without a digest it is the mount's own prediction.
-        !self.twins.is_empty() && now.lineage.digest != 0 && self.names().any(has_changed)
+        !self.linked_names.is_empty() && now.lineage.digest != 0 && self.names().any(has_changed)
     }
 
     pub fn is_named(&self) -> bool {
@@ -178,7 +188,7 @@ impl Inode {
         match &edit {
             Edit::Append(data) => scratch.write(dir, self.stat.size, data)?,
             Edit::WriteAt(offset, data) => scratch.write(dir, *offset, data)?,
-            Edit::Patch(offset, data, stencil) => (stencil.changed(0..data.len() as u64))
+            Edit::Patch(offset, data, byte_mask) => (byte_mask.changed(0..data.len() as u64))
                 .try_for_each(|at| scratch.write(dir, offset + at, &data[at as usize..][..1]))?,
             Edit::Truncate(size) => scratch.truncate(*size),
             Edit::Rewrite => scratch.truncate(0),
@@ -203,6 +213,6 @@ impl Inode {
             || new == UNSTAMPED
             || (old == UNSTAMPED && is_own);
         self.stat.kind == now.kind
-            && (same || (!self.has_had_twins && (self.open.handles() == 0 || now.kind != Kind::File)))
+            && (same || (!self.has_had_linked_names && (self.open.handles() == 0 || now.kind != Kind::File)))
     }
 }

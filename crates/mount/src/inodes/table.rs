@@ -131,12 +131,12 @@ impl Inodes {
     }
 
     /// Gives an inode another name of its file.
-    pub fn add_twin(&mut self, ino: u64, copy: Stat) {
+    pub fn add_linked_name(&mut self, ino: u64, copy: Stat) {
         self.detach(&copy.path, |_| Link::Stale);
         if let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) {
             self.by_path.insert(copy.path.clone(), ino);
-            inode.has_had_twins = true;
-            inode.twins.push(copy);
+            inode.has_had_linked_names = true;
+            inode.linked_names.push(copy);
         }
     }
 
@@ -184,7 +184,7 @@ impl Inodes {
         let Some(inode) = self.by_number.get_mut(&ino).filter(|_| ino != ROOT) else { return };
         inode.lookups = inode.lookups.saturating_sub(lookups);
         // Look-ups would join its names again only one by one.
-        let keeps_links = !inode.twins.is_empty() && inode.linked_at.is_some();
+        let keeps_links = !inode.linked_names.is_empty() && inode.linked_at.is_some();
         if inode.lookups == 0 && inode.open.handles() == 0 && !keeps_links {
             let Some(inode) = self.by_number.remove(&ino).filter(Inode::is_named) else { return };
             inode.names().for_each(|name| _ = self.by_path.remove(&name.path));
@@ -196,7 +196,7 @@ impl Inodes {
     /// Takes in what is now at `path`, from a question that was asked in the path's turn, while `ino` stood for it.
     pub fn observe(&mut self, ino: u64, path: &Path, now: Option<&Stat>) {
         let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) else { return };
-        let (is_linked, is_first) = (!inode.twins.is_empty(), inode.stat.path == *path);
+        let (is_linked, is_first) = (!inode.linked_names.is_empty(), inode.stat.path == *path);
         let is_being_written = inode.open.writers() > 0;
         let Some(old) = inode.name_mut(path) else { return };
         let born = old.lineage.born;
@@ -223,13 +223,16 @@ impl Inodes {
                 }
                 update(&mut inode.stat, now, is_being_written);
                 // Someone else has written to it, and programs that have it open go on to see that.
-                inode.twins.drain(..).for_each(|twin| _ = self.by_path.remove(&twin.path));
+                inode
+                    .linked_names
+                    .drain(..)
+                    .for_each(|linked_name| _ = self.by_path.remove(&linked_name.path));
             }
             // It may come back, with programs still inside. The volume tells it from a successor.
             None if inode.stat.is_dir() => {}
             _ => {
                 let has_unconfirmed = is_being_written && inode.writes.written() > inode.writes.handed_over();
-                let born = born.filter(|_| has_unconfirmed && inode.has_had_twins);
+                let born = born.filter(|_| has_unconfirmed && inode.has_had_linked_names);
                 inode.taken.extend(born.map(|born| (path.clone(), born)));
                 return self.detach(path, |_| Link::Stale);
             }
@@ -252,9 +255,9 @@ impl Inodes {
             return;
         };
         if inode.stat.path != *path {
-            inode.twins.retain(|twin| twin.path != *path);
-        } else if let Some(twin) = inode.twins.pop() {
-            inode.former.get_or_insert(std::mem::replace(&mut inode.stat, twin));
+            inode.linked_names.retain(|linked_name| linked_name.path != *path);
+        } else if let Some(linked_name) = inode.linked_names.pop() {
+            inode.former.get_or_insert(std::mem::replace(&mut inode.stat, linked_name));
         } else {
             let is_kept = |former: &Stat| inode.open.version.as_ref().is_some_and(|it| it.matches(former));
             if let Some(former) = inode.former.take().filter(is_kept) {
@@ -267,7 +270,8 @@ impl Inodes {
     /// Makes each of the inode's names a file of its own.
     pub fn detach_all(&mut self, ino: u64) {
         let Some(inode) = self.by_number.get(&ino).filter(|inode| inode.is_named()) else { return };
-        let names: Vec<_> = inode.twins.iter().chain([&inode.stat]).map(|it| it.path.clone()).collect();
+        let names: Vec<_> =
+            inode.linked_names.iter().chain([&inode.stat]).map(|it| it.path.clone()).collect();
         names.iter().for_each(|name| self.detach(name, |_| Link::Stale));
     }
 
@@ -302,7 +306,7 @@ impl Inodes {
             nearby.filter_map(|(path, &ino)| Some((ino, path.clone(), target(path)?))).collect();
         for (ino, old, path) in moves {
             let Some(inode) = self.by_number.get_mut(&ino) else { continue };
-            if inode.twins.is_empty() {
+            if inode.linked_names.is_empty() {
                 inode.writes.note_carried();
             }
             let tenant = inode.dir.anchor.take().and_then(|anchor| Some((target(&anchor.tenant?.0)?, key)));
@@ -339,7 +343,7 @@ mod tests {
         for names in [["a", "b"], ["b", "a"]] {
             let mut inodes = Inodes::new(1);
             let ino = inodes.remember(&file("a", 1, 1)).0;
-            inodes.add_twin(ino, file("b", 2, 1));
+            inodes.add_linked_name(ino, file("b", 2, 1));
             for found in names.map(|name| file(name, 3, 2)) {
                 inodes.observe(ino, &found.path, Some(&found));
             }

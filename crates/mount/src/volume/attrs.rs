@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fuser::{AccessFlags, Errno, TimeOrNow};
 use plait_client::{Kind, Stat};
-use plait_model::stencil::Stencil;
+use plait_model::byte_mask::ByteMask;
 use plait_model::{OrderKey, limits};
 
 use super::writes::Intent;
@@ -34,7 +34,7 @@ impl Changes {
         let Self { size, least_size, mode, mtime, meta, .. } = self;
         let mut edits = Vec::from_iter(size.map(Edit::Truncate));
         // A write of the last byte, in which that byte does not count.
-        let lengthening = |size| Edit::Patch(size - 1, vec![0], Stencil::new([], Vec::new()).into());
+        let lengthening = |size| Edit::Patch(size - 1, vec![0], ByteMask::new([], Vec::new()).into());
         edits.extend(least_size.map(lengthening));
         let mtime = match mtime {
             Some(TimeOrNow::SpecificTime(time)) => Some(times::nanoseconds(time)),
@@ -140,7 +140,7 @@ impl Volume {
         let is_open = self.state.lock().inodes.get(ino)?.open.writers() > 0;
         if let Some(path) = self.path_of(ino)?.filter(|_| !is_open) {
             self.catch_up_to_change(&path).await?;
-            self.check_twins(ino, false).await?;
+            self.check_linked_names(ino, false).await?;
         } else if !self.is_unsaved(ino) {
             self.catch_up_names(ino).await?;
         }

@@ -200,7 +200,7 @@ impl Volume {
         Ok(obstacle)
     }
 
-    /// Fails if the site gives no ruling within `timeout`, or once `interrupted` resolves.
+    /// Fails if the site gives no lock result within `timeout`, or once `interrupted` resolves.
     pub async fn lock(
         self: &Arc<Self>,
         (target, owner, want): (Target, Owner, Span),

@@ -39,7 +39,7 @@ struct Holding {
     closing: Option<Version>,
 }
 
-/// When a release or an announcement goes to the panel, and what it asks there.
+/// When a release or an announcement goes to the voter group, and what it asks there.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Notice {
     /// Once the writes so far are settled.
@@ -256,7 +256,7 @@ impl<W> Session<W> {
             _ if self.ended.is_some() => Err(self.ended.clone()?),
             Some(holding) if holding.is_lost && !holding.held.is_empty() => Err(Error::LockLost),
             Some(holding) if holding.wants || holding.is_lost || is_taken => {
-                Ok(Outcome::Response(Box::new(Value::Lock(Ruling::Again).into())))
+                Ok(Outcome::Response(Box::new(Value::Lock(LockResult::Again).into())))
             }
             _ if spans >= MOST_SPANS => Err(Error::Invalid(format!(
                 "a session may hold {MOST_SPANS} ranges in the files that began at one path"
@@ -326,7 +326,7 @@ impl<W> Session<W> {
         self.release_locks(now);
     }
 
-    /// Tells the lock's panel that a close may be about to end the hold, and returns the number for [`Self::end_closing`].
+    /// Tells the lock's voter group that a close may be about to end the hold, and returns the number for [`Self::end_closing`].
     pub fn begin_closing(&mut self, now: Now, key: LockKey, deadline: Now, waiter: W) -> Version {
         if !matches!(self.grant(key), Ok(Some(_))) {
             self.events.push_back(Event::Done(waiter, Ok(Outcome::Acknowledged(None))));
@@ -356,7 +356,7 @@ impl<W> Session<W> {
         }
     }
 
-    /// Tells the lock's panel where the writes so far end, as a release does.
+    /// Tells the lock's voter group where the writes so far end, as a release does.
     pub fn announce(&mut self, now: Now, key: LockKey, notice: Notice, deadline: Now, waiter: W) {
         let new = || Holding { due: now + RENEW_EVERY, ..Holding::default() };
         self.begin_waiting(now);
@@ -413,7 +413,7 @@ impl<W> Session<W> {
                 && was == [Span::whole(false)]
                 && self.locks.holdings.get(&key).is_some_and(|it| it.wants)
             {
-                // Another caller is asking for the tree again, and its end will tell the panel.
+                // Another caller is asking for the tree again, and its end will tell the voter group.
                 self.events.extend(waiter.map(|waiter| Event::Done(waiter, Ok(Outcome::Acknowledged(None)))));
                 continue;
             }
@@ -466,20 +466,21 @@ impl<W> Session<W> {
             Call::Lock(LockCall::Check(grant)) => (grant.key, Some(grant.version), None),
             _ => return,
         };
-        let ruling = match result {
-            Ok(Response { value: Value::Lock(ruling), .. }) => ruling,
-            _ => &mut Ruling::Again,
+        let lock_result = match result {
+            Ok(Response { value: Value::Lock(lock_result), .. }) => lock_result,
+            _ => &mut LockResult::Again,
         };
         let is_releasing = self.locks.releases.iter().any(|release| release.key == key);
         let mut holding = self.locks.holdings.get_mut(&key);
-        if let Some(holding) = holding.as_mut().filter(|it| *ruling == Ruling::Lost && it.granted == granted)
+        if let Some(holding) =
+            holding.as_mut().filter(|it| *lock_result == LockResult::Lost && it.granted == granted)
         {
             holding.is_lost = granted.is_some();
         }
         let current =
             holding.filter(|holding| telling.is_some_and(|telling| telling.version == holding.version));
-        match (telling.and_then(|telling| telling.want), current, &*ruling) {
-            (Some(want), Some(holding), Ruling::Yes { .. }) => {
+        match (telling.and_then(|telling| telling.want), current, &*lock_result) {
+            (Some(want), Some(holding), LockResult::Yes { .. }) => {
                 holding.held.extend((!holding.held.contains(&want)).then_some(want));
                 if holding.granted.is_none() {
                     holding.since = self.next_id;
@@ -494,15 +495,15 @@ impl<W> Session<W> {
                 self.locks.revise(key);
                 self.renew(now, key);
             }
-            (Some(_), None, Ruling::Yes { .. }) => *ruling = Ruling::Again,
+            (Some(_), None, LockResult::Yes { .. }) => *lock_result = LockResult::Again,
             // Some voters have yet to hear what it wrote.
-            (None, Some(holding), Ruling::Again) if holding.wrote.is_some() => {}
+            (None, Some(holding), LockResult::Again) if holding.wrote.is_some() => {}
             (None, Some(holding), _) if holding.granted.is_none() && !holding.wants && !is_releasing => {
                 self.locks.holdings.remove(&key);
             }
             _ => {}
         }
-        if matches!(result, Ok(Response { value: Value::Lock(Ruling::Lost), .. })) {
+        if matches!(result, Ok(Response { value: Value::Lock(LockResult::Lost), .. })) {
             *result = Err(Error::LockLost);
         }
     }

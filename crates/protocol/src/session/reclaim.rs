@@ -9,7 +9,7 @@ use plait_model::{Change, Kind, OrderKey, Path, SessionId, Time, path};
 
 use super::Session;
 use crate::wire::client::{At, Call, CallId, Edit, Op, Read, Request, Response, Seq, Value};
-use crate::wire::locks::{Grant, LockKey, LockKind, Ruling};
+use crate::wire::locks::{Grant, LockKey, LockKind, LockResult};
 use crate::{Error, Now, ms};
 
 /// It keeps what it has been granted while it waits for the rest, so it must not wait long.
@@ -22,7 +22,7 @@ enum Question {
     Ends,
     /// What it removes has gone.
     WhoRemoved,
-    /// It removes a directory, and no panel knows the names in one.
+    /// It removes a directory, and no voter group knows the names in one.
     Gather,
     /// Whether that directory has an entry after this one.
     Entries(Option<Path>),
@@ -120,7 +120,7 @@ impl<W> Session<W> {
             }
             (None, Question::WhoRemoved) => {
                 let since = OrderKey { time: reclaim.key.time - 1, session: SessionId::MAX };
-                let read = Read::Tenure { path: reclaim.path.clone(), below: false, since };
+                let read = Read::Lifespan { path: reclaim.path.clone(), below: false, since };
                 (Call::Read { at: At::Latest, read }, None)
             }
             (None, Question::Name) => {
@@ -150,7 +150,7 @@ impl<W> Session<W> {
             return false;
         };
         match (result, reclaim.call.take().and_then(|(_, grant)| grant)) {
-            (Ok(Response { value: Value::Lock(Ruling::Yes { .. }), decided_by, .. }), Some(grant)) => {
+            (Ok(Response { value: Value::Lock(LockResult::Yes { .. }), decided_by, .. }), Some(grant)) => {
                 reclaim.is_contested |= grant.key.kind == LockKind::Name && !decided_by.is_empty();
                 reclaim.regained.push(grant);
                 self.reclaim = Some(reclaim);
@@ -180,7 +180,7 @@ impl<W> Session<W> {
             {
                 self.reclaim = Some(Reclaim { question: Question::WhoRemoved, ..reclaim })
             }
-            (Ok(Response { value: Value::Tenure(end), .. }), None) if *end == reclaim.key => {
+            (Ok(Response { value: Value::Lifespan(end), .. }), None) if *end == reclaim.key => {
                 self.outbox.replace_grants(&reclaim.lost, &reclaim.regained)
             }
             _ => self.forfeited = reclaim.seq,

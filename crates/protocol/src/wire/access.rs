@@ -27,7 +27,7 @@ pub enum Notice {
     /// From a cutter to its own node: another site has answered its question with this.
     Told(Arc<Policy>),
     /// Like [`Self::Compare`], for an operator. It is answered only while the policy is on disk.
-    Canvass {
+    PolicySync {
         id: u64,
         digest: u64,
     },

@@ -22,7 +22,7 @@ use plait_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::locks::{Grant, LockCall, Ruling};
+use super::locks::{Grant, LockCall, LockResult};
 use crate::Error;
 use crate::early::{Early, EarlyCut};
 
@@ -250,7 +250,7 @@ pub enum Read {
     },
     /// A key up to which there has been something at the path or, with `below`, strictly below it, ever since `since`.
     /// If it is above `since`, that may have lasted longer.
-    Tenure {
+    Lifespan {
         path: Path,
         below: bool,
         since: plait_model::OrderKey,
@@ -323,7 +323,7 @@ pub enum Call {
     /// The status of any site.
     StatusOf(SiteId),
     /// Passes the node's policy to all members of the cluster but these, and takes in theirs.
-    Canvass {
+    PolicySync {
         except: BTreeSet<NodeId>,
     },
 }
@@ -481,13 +481,13 @@ pub enum Value {
     Topology(Box<Topology>),
     Policy(Box<Policy>),
     Usage(Option<(Quota, Usage)>),
-    Lock(Ruling),
+    Lock(LockResult),
     Written(bool),
     EntryTimes(Vec<Entries>),
     Voided(Vec<Voided>),
     Fate(Fate),
     Size(u64),
-    Tenure(plait_model::OrderKey),
+    Lifespan(plait_model::OrderKey),
 
     /// The files have too much metadata for one reply. About so many would fit.
     AskFewer(u32),

@@ -18,7 +18,7 @@ use super::TopologyStamp;
 /// Some nodes, each with the incarnation of its process.
 pub type Processes = BTreeMap<NodeId, u64>;
 
-/// Gives every node the bar to store, and asks how much further that could go.
+/// Gives every node the prepared floor to store, and asks how much further that could go.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Survey {
     pub term: u64,
@@ -27,7 +27,7 @@ pub struct Survey {
     /// The site's cut as it was `retention` ago.
     pub goal: Arc<Cut>,
     pub retention: Duration,
-    pub bar: Arc<Cut>,
+    pub prepared_floor: Arc<Cut>,
     /// The last survey after which the site's cut has taken in all that its answerers held, and what follows for them.
     pub counted: Option<(u64, Arc<Count>)>,
 }
@@ -48,26 +48,26 @@ impl Count {
     }
 }
 
-/// The node has the survey's bar on its disk, and refuses what that does not allow.
+/// The node has the survey's prepared floor on its disk, and refuses what that does not allow.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Consent {
     pub id: u64,
     pub incarnation: u64,
     pub topology: TopologyStamp,
-    /// The node's own lanes. Every record there that the bar does not allow is sealed, and lies below these.
+    /// The node's own lanes. Every record there that the prepared floor does not allow is sealed, and lies below these.
     /// A node that is late gives none, and so no consent: it only tells of its leases.
     pub ends: Option<[(LaneId, Offset); 2]>,
-    /// How far the node would have the bar go and why, if that is short of the goal.
+    /// How far the node would have the prepared floor go and why, if that is short of the goal.
     pub short: Option<(Arc<Cut>, FloorHold)>,
-    /// Its bar, if that goes beyond the survey's.
-    pub bar: Option<Arc<Cut>>,
+    /// Its prepared floor, if that goes beyond the survey's.
+    pub prepared_floor: Option<Arc<Cut>>,
     pub count: Option<Arc<Count>>,
-    pub history: HistoryWish,
+    pub history: HistoryProposedFloor,
 }
 
 /// What a node wants of its site's history.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct HistoryWish {
+pub struct HistoryProposedFloor {
     pub length: Duration,
     /// What it takes on the node's disk.
     pub bytes: u64,
@@ -76,24 +76,24 @@ pub struct HistoryWish {
     pub leased: Leased,
 }
 
-/// No node of a site will acknowledge a record that `bar` does not allow, and those acknowledged lie below `ends`.
+/// No node of a site will acknowledge a record that `prepared_floor` does not allow, and those acknowledged lie below `ends`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Promise {
-    pub bar: Arc<Cut>,
+    pub prepared_floor: Arc<Cut>,
     pub ends: Arc<Cut>,
     /// Apart from any that only a silent node has, which name no data beyond this.
     pub spared: Arc<Cut>,
 }
 
-/// What one site's cutter tells another's. The wish and the promise are of the nodes in that topology.
+/// What one site's cutter tells another's. The proposed floor and the promise are of the nodes in that topology.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Account {
     pub topology: TopologyStamp,
     /// The site's nodes have stored it.
-    pub bar: Arc<Cut>,
+    pub prepared_floor: Arc<Cut>,
     pub floor: Arc<Cut>,
     /// The site has no use for what is superseded in this cut.
-    pub wish: Option<Arc<Cut>>,
+    pub proposed_floor: Option<Arc<Cut>>,
     pub promise: Option<Promise>,
     pub holds: Vec<FloorHold>,
     /// For a [`Count`] after this survey, it asks how far the others have published. Early views may have read that.
@@ -130,7 +130,7 @@ pub struct Permit {
 }
 
 /// By which revision of the polling cutter a node's copies have all the blocks that records name, and will keep
-/// them. The ranges that its card lists are left out.
+/// them. The ranges that its node report lists are left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Checked {
     No,
@@ -147,9 +147,9 @@ pub struct Borrowed {
     pub ranges: LaneRanges,
     /// No later batch has [cleared](plait_model::batch::BatchIndex::cleared) them, so they are not acknowledged.
     pub is_uncleared: bool,
-    /// Its keeper has yet to read a stretch that may clear it.
+    /// Its primary has yet to read a stretch that may clear it.
     pub is_undecided: bool,
-    /// The first place that its keeper has not read, where a batch may clear them. `None` if there is none.
+    /// The first place that its primary has not read, where a batch may clear them. `None` if there is none.
     pub may_clear_at: Option<Offset>,
     /// Their earliest stamp, if they take something from a path. That uncovers the writes there which they had not seen.
     pub departs: Option<Time>,

@@ -72,18 +72,18 @@ impl LockKey {
     }
 }
 
-/// A hash's bits from this one up choose its panel. The names in a directory, its tree and its read leases have them
-/// in common, so a change there asks one panel, with one message to each node.
-pub const PANEL_BIT: u32 = 48;
+/// A hash's bits from this one up choose its voter group. The names in a directory, its tree and its read leases have them
+/// in common, so a change there asks one voter group, with one message to each node.
+pub const VOTER_GROUP_BIT: u32 = 48;
 
 fn beside(neighbour: u64, hash: u64) -> u64 {
-    neighbour >> PANEL_BIT << PANEL_BIT | hash & ((1 << PANEL_BIT) - 1)
+    neighbour >> VOTER_GROUP_BIT << VOTER_GROUP_BIT | hash & ((1 << VOTER_GROUP_BIT) - 1)
 }
 
-/// Hashes `key` with its container. All with the same panel bits in `place` get one panel.
+/// Hashes `key` with its container. All with the same voter group bits in `place` get one voter group.
 pub fn within_site(container: &Container, place: u64, key: &[u8]) -> u64 {
     let hash = |bytes: &[u8]| path::hash(container.as_str(), bytes);
-    beside(hash(&(place >> PANEL_BIT).to_le_bytes()), hash(key))
+    beside(hash(&(place >> VOTER_GROUP_BIT).to_le_bytes()), hash(key))
 }
 
 /// The bytes from `first` to `last`, both included.
@@ -183,7 +183,7 @@ pub struct Busy {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Ruling {
+pub enum LockResult {
     /// With a want, the response's cut has all that earlier holders wrote.
     Yes {
         /// So has any cut that covers all of these.
@@ -212,7 +212,7 @@ pub enum LockMessage {
     /// From a node that is about to vote, to all others.
     Recover {
         id: RequestId,
-        panels: u32,
+        voter_groups: u32,
     },
     Recovered {
         id: RequestId,
@@ -223,16 +223,16 @@ pub enum LockMessage {
     Settle {
         process: u64,
     },
-    /// The writes of that process's passages below this number are where a roundup finds them, or nowhere.
+    /// The writes of that process's pending writes below this number are where a read barrier finds them, or nowhere.
     Settled {
         process: u64,
         below: u64,
     },
 }
 
-/// The writes of one session that a home node puts to a panel with one question.
+/// The writes of one session that a home node puts to a voter group with one question.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Passage {
+pub struct PendingWrite {
     pub home: NodeId,
     pub process: u64,
     /// They rise within a process.
@@ -244,12 +244,12 @@ pub struct Passage {
 pub enum Experience {
     /// It has not voted since it started.
     None,
-    /// It has voted in earlier panels.
+    /// It has voted in earlier voter groups.
     Earlier,
     Present,
 }
 
-/// The panels of an earlier topology, as far as a node that never had it needs to know them.
+/// The voter groups of an earlier topology, as far as a node that never had it needs to know them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Former {
     pub checksum: u32,
@@ -261,15 +261,15 @@ pub struct Former {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Memory {
     pub experience: Experience,
-    /// The size of the panels under which it voted before, until the site's nodes all vote under the present ones.
+    /// The size of the voter groups under which it voted before, until the site's nodes all vote under the present ones.
     pub former_size: Option<usize>,
-    /// For as long, which panels those last were.
+    /// For as long, which voter groups those last were.
     pub former: Option<Former>,
     /// Its holds and its floor account for all that earlier holders wrote.
     pub is_whole: bool,
 }
 
-/// The writes that a roundup has to find before a grant, because no voter knows where they lie.
+/// The writes that a read barrier has to find before a grant, because no voter knows where they lie.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Proof {
     #[default]
@@ -286,7 +286,7 @@ pub type LockId = (LockKind, u64);
 pub struct Ask {
     pub id: RequestId,
     /// A checksum of the site's nodes, from which the voters follow.
-    pub panels: u32,
+    pub voter_groups: u32,
     pub lock: LockId,
     pub session: SessionId,
     pub question: Question,
@@ -305,7 +305,7 @@ pub enum Question {
     Check {
         granted: Version,
         time: Time,
-        passage: Option<Passage>,
+        pending_write: Option<PendingWrite>,
     },
     Test(Span),
     Look(Tellers),
@@ -331,7 +331,7 @@ pub struct Vote {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Verdict {
-    Yes(Legacy),
+    Yes(Handover),
     Conflicts(Vec<Conflict>),
     /// The voter does not know the grant, or has ended it.
     Unknown,
@@ -341,7 +341,7 @@ pub enum Verdict {
 
 /// What a lock's other holders have left for the next.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Legacy {
+pub struct Handover {
     pub wrote: Vec<Position>,
     pub time: Time,
     /// The holds that the voter has ended.
@@ -371,7 +371,7 @@ pub struct Hold {
     /// The lease ran out at this version, and no want up to it counts any more.
     pub expired: Option<Version>,
     /// The writes that it has let through and that may still be on their way: the last of each process.
-    pub passages: Vec<Passage>,
+    pub pending_writes: Vec<PendingWrite>,
     /// The last operation that it has let through.
     pub passed: Seq,
     /// It has had a tree alone. Those who share that wait for its writes even if it is early.

@@ -1,6 +1,6 @@
 //! Keeps what never changes off a connection between two nodes.
 //!
-//! A cut names every lane and term there has been, and a card every lane on its node's disk. Each end of a connection
+//! A cut names every lane and term there has been, and a node report every lane on its node's disk. Each end of a connection
 //! remembers what has passed on it, and a message carries only the differences. That memory begins and ends with
 //! the connection, and nodes handle whole messages, so no restart or old disk can change what one means.
 
@@ -14,13 +14,13 @@ use plait_model::{Cut, LaneId, NodeId, Ranges, codec};
 use serde::{Deserialize, Serialize};
 
 use super::floor::{Account, Revision};
-use super::peer::{CutRef, Errand, Message, Run};
-use super::round::{Card, ToCutter, ToVoter};
+use super::peer::{CutRef, CutterCall, Message, Run};
+use super::round::{NodeReport, ToCutter, ToVoter};
 
 /// A message as it crosses a connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Frame {
-    /// Of its cards, which have no holdings.
+    /// Of its node reports, which have no holdings.
     holdings: Vec<Patch<LaneId, Ranges>>,
     message: Patched<Message>,
 }
@@ -49,14 +49,14 @@ pub struct Patcher {
     holdings: BTreeMap<NodeId, Layered<LaneId, Ranges>>,
 }
 
-/// The cards that go to another site.
-fn cards(message: &mut Message) -> impl Iterator<Item = (NodeId, &mut Card)> {
+/// The node reports that go to another site.
+fn node_reports(message: &mut Message) -> impl Iterator<Item = (NodeId, &mut NodeReport)> {
     let digest = match message {
-        Message::Errand { errand: Errand::Digest(digest), .. } => Some(digest),
+        Message::CutterCall { cutter_call: CutterCall::Digest(digest), .. } => Some(digest),
         _ => None,
     };
     let listings = digest.into_iter().flat_map(|digest| &mut digest.news.listings);
-    listings.map(|(node, listing)| (*node, Arc::make_mut(&mut listing.card)))
+    listings.map(|(node, listing)| (*node, Arc::make_mut(&mut listing.node_report)))
 }
 
 impl Patcher {
@@ -69,8 +69,10 @@ impl Patcher {
         let (mut cuts, nothing) = (Vec::new(), Layered::default());
         message.each_cut(&mut |cut| cuts.push(cut.clone()));
         cuts.iter().for_each(|cut| self.seen.share_with(cut));
-        let take = |(node, card): (_, &mut Card)| (node, Layered::from(std::mem::take(&mut card.holdings)));
-        let held: Vec<_> = cards(&mut message).map(take).collect();
+        let take = |(node, node_report): (_, &mut NodeReport)| {
+            (node, Layered::from(std::mem::take(&mut node_report.holdings)))
+        };
+        let held: Vec<_> = node_reports(&mut message).map(take).collect();
         let holdings =
             held.iter().map(|(node, it)| it.patch_from(self.holdings.get(node).unwrap_or(&nothing)));
         push(&Frame { holdings: holdings.collect(), message: Patched::new(message, &self.seen) })?;
@@ -99,12 +101,12 @@ impl Patcher {
     pub fn open_alone(&mut self, frame: Frame) -> Message {
         let (mut message, nothing) = (frame.message.open(&self.seen), Layered::default());
         message.each_cut(&mut |cut| self.note(cut));
-        let restore = |((node, card), patch): ((_, &mut Card), _)| {
+        let restore = |((node, node_report), patch): ((_, &mut NodeReport), _)| {
             let held = self.holdings.get(&node).unwrap_or(&nothing).patched(patch);
-            card.holdings = held.iter().map(|(&lane, ranges)| (lane, ranges.clone())).collect();
+            node_report.holdings = held.iter().map(|(&lane, ranges)| (lane, ranges.clone())).collect();
             (node, held)
         };
-        let held: Vec<_> = cards(&mut message).zip(frame.holdings).map(restore).collect();
+        let held: Vec<_> = node_reports(&mut message).zip(frame.holdings).map(restore).collect();
         self.holdings.extend(held);
         message
     }
@@ -129,15 +131,15 @@ impl HasCuts for Message {
             | Message::Relayed { message, .. } => message.each_cut(visit),
             Message::ToCutter(message) | Message::Gather { message, .. } => message.each_cut(visit),
             Message::Gathered(answers) => answers.iter_mut().for_each(|(_, message)| message.each_cut(visit)),
-            Message::Errand { errand: Errand::Digest(digest), .. }
-            | Message::PassOnErrand(_, Errand::Digest(digest)) => {
+            Message::CutterCall { cutter_call: CutterCall::Digest(digest), .. }
+            | Message::PassOnCutterCall(_, CutterCall::Digest(digest)) => {
                 digest.cut.each_cut(visit);
                 digest.forgotten.each_cut(visit);
-                digest.bar.each_cut(visit)
+                digest.prepared_floor.each_cut(visit)
             }
-            Message::Errand { errand: Errand::Floor(account), .. }
-            | Message::PassOnErrand(_, Errand::Floor(account)) => account.each_cut(visit),
-            Message::Copied { bar, .. } => bar.each_cut(visit),
+            Message::CutterCall { cutter_call: CutterCall::Floor(account), .. }
+            | Message::PassOnCutterCall(_, CutterCall::Floor(account)) => account.each_cut(visit),
+            Message::Copied { prepared_floor, .. } => prepared_floor.each_cut(visit),
             Message::Query { scope, .. } => {
                 for cut in [Some(&mut scope.cut), scope.since.as_mut()].into_iter().flatten() {
                     match cut {
@@ -155,20 +157,20 @@ impl HasCuts for Message {
 impl HasCuts for ToVoter {
     fn each_cut(&mut self, visit: &mut Visit<'_>) {
         match self {
-            ToVoter::Poll(poll) if poll.outlook.is_some() => {
-                let outlook = Arc::make_mut(poll).outlook.iter_mut();
-                outlook.for_each(|outlook| Arc::make_mut(outlook).ready.for_wire().each_cut(visit))
+            ToVoter::Poll(poll) if poll.remote_cut.is_some() => {
+                let remote_cut = Arc::make_mut(poll).remote_cut.iter_mut();
+                remote_cut.for_each(|remote_cut| Arc::make_mut(remote_cut).ready.for_wire().each_cut(visit))
             }
             ToVoter::Survey(survey) => {
                 let survey = Arc::make_mut(survey);
                 survey.goal.each_cut(visit);
-                survey.bar.each_cut(visit)
+                survey.prepared_floor.each_cut(visit)
             }
             ToVoter::Revise { revision, .. } => revision.each_cut(visit),
-            ToVoter::Propose { change, elsewhere, bar, .. } => {
+            ToVoter::Propose { change, elsewhere, prepared_floor, .. } => {
                 change.each_cut(visit);
                 elsewhere.each_cut(visit);
-                bar.each_cut(visit)
+                prepared_floor.each_cut(visit)
             }
             _ => {}
         }
@@ -189,7 +191,7 @@ impl HasCuts for ToCutter {
             }
             ToCutter::Consent(consent) => {
                 consent.short.iter_mut().for_each(|(cut, _)| cut.each_cut(visit));
-                consent.bar.each_cut(visit)
+                consent.prepared_floor.each_cut(visit)
             }
             _ => {}
         }
@@ -204,8 +206,11 @@ impl HasCuts for Revision {
 
 impl HasCuts for Account {
     fn each_cut(&mut self, visit: &mut Visit<'_>) {
-        let promise = self.promise.iter_mut().flat_map(|it| [&mut it.bar, &mut it.ends]);
-        let cuts = [&mut self.bar, &mut self.floor].into_iter().chain(&mut self.wish).chain(promise);
+        let promise = self.promise.iter_mut().flat_map(|it| [&mut it.prepared_floor, &mut it.ends]);
+        let cuts = [&mut self.prepared_floor, &mut self.floor]
+            .into_iter()
+            .chain(&mut self.proposed_floor)
+            .chain(promise);
         cuts.for_each(|cut| cut.each_cut(visit))
     }
 }
@@ -218,8 +223,8 @@ mod tests {
 
     fn with_cut(upto: u64) -> Message {
         let lanes = (0..1000).map(|lane| (LaneId(lane), LaneCut::at(if lane < 500 { upto } else { 1 })));
-        let bar = Some(Arc::new(Cut { lanes: lanes.collect(), ..Cut::default() }));
-        Message::Copied { lane: LaneId(0), range: 0..1, bar, restarts: 0 }
+        let prepared_floor = Some(Arc::new(Cut { lanes: lanes.collect(), ..Cut::default() }));
+        Message::Copied { lane: LaneId(0), range: 0..1, prepared_floor, restarts: 0 }
     }
 
     #[test]

@@ -86,7 +86,7 @@ pub enum LeaseVote {
 pub enum LeaseMessage {
     Ask {
         poll: PollId,
-        panels: u32,
+        voter_groups: u32,
         lease: LeaseId,
         session: SessionId,
         question: LeaseQuestion,

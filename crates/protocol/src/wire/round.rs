@@ -9,7 +9,7 @@ use plait_model::cut::Elsewhere;
 use plait_model::disk::Notes;
 use plait_model::history::seen::Seen;
 use plait_model::ranges::LaneRanges;
-use plait_model::status::Testimony;
+use plait_model::status::WitnessState;
 use plait_model::{
     Container, Cut, CutName, Deps, LaneId, LogId, NodeId, Offset, Position, Ranges, ShardId, SiteId, Time,
 };
@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::early::EarlyCut;
 
 use super::TopologyStamp;
-use super::roundup::DoubtId;
-use super::wan::{Demands, Ration};
+use super::read_barrier::DoubtId;
+use super::wan::{BandwidthShare, Demands};
 
 use super::floor::{Borrowed, Checked, Consent, Revision, Survey};
 use crate::Now;
@@ -50,13 +50,13 @@ pub enum ToVoter {
         /// What the cutter has heard since `base`, or else all of it.
         elsewhere: Option<Arc<Elsewhere>>,
         /// Given to nodes that are catching up, and while the cut is below it.
-        bar: Option<Arc<Cut>>,
+        prepared_floor: Option<Arc<Cut>>,
         /// Without a `base`: the stored cuts that the cutter has left out.
-        forsaken: Option<Arc<Cut>>,
+        superseded: Option<Arc<Cut>>,
         /// As in the next [`Poll`], which may come after writes that follow from this cut.
         seen: Option<Seen>,
         /// As in [`Poll`].
-        hollow: bool,
+        metadata_only: bool,
     },
     /// A majority has the cut on disk, and its round began after these tickets were drawn.
     Publish {
@@ -128,27 +128,27 @@ pub struct Poll {
     pub unindexed: Vec<(LaneId, Offset)>,
     /// The site's own logs that wait for the rest of a lane that has ended.
     pub stranded: Vec<(LaneId, LogId)>,
-    /// Keepers may leave out the logs that have long stood still.
+    /// Primaries may leave out the logs that have long stood still.
     pub is_brief: bool,
     /// How long entries wait for the index, at the median node.
     pub index_wait: Duration,
     /// Given only while some node wants it.
-    pub outlook: Option<Arc<Outlook>>,
-    pub rations: Vec<Ration>,
+    pub remote_cut: Option<Arc<RemoteCut>>,
+    pub bandwidth_shares: Vec<BandwidthShare>,
     /// The id of the cutter's last revision, or zero.
     pub revision: u64,
     /// A flush or a log waits for the holders to sweep.
     pub awaits_sweeps: bool,
     /// The site may lack bytes that its records name, so its own flushes need its cutter's word too.
-    pub hollow: bool,
+    pub metadata_only: bool,
 }
 
 /// What other sites have published and this one has not.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Outlook {
+pub struct RemoteCut {
     /// The part that the index has.
     pub ready: EarlyCut,
-    /// How far keepers should fetch index records ahead of the data.
+    /// How far primaries should fetch index records ahead of the data.
     pub goals: BTreeMap<LaneId, Offset>,
     /// Only the last moments are missing from `ready`.
     pub current: bool,
@@ -188,12 +188,12 @@ pub struct Report {
     pub policy: Option<Arc<Policy>>,
     pub want: Option<Want>,
     /// The node has had early reads lately.
-    pub wants_outlook: bool,
+    pub wants_remote_cut: bool,
     /// The join of all cuts that the node has, unless that is one of this cutter's.
     pub known: Option<Arc<Cut>>,
     /// Given along with `known`.
     pub elsewhere: Option<Arc<Elsewhere>>,
-    /// So are its bar and its floor.
+    /// So are its prepared floor and its floor.
     pub pledged: Option<(Arc<Cut>, Arc<Cut>)>,
     pub offers: Vec<Offer>,
     /// Where all of its ready replicas are beyond that cut, in the lanes that it reports; `None` if it has none.
@@ -201,8 +201,8 @@ pub struct Report {
     /// How long entries wait at the slowest of those.
     pub index_wait: Option<Duration>,
     /// Given when the cutter may not have it.
-    pub card: Option<Arc<Card>>,
-    /// Where the card's open ranges end now.
+    pub node_report: Option<Arc<NodeReport>>,
+    /// Where the node report's open ranges end now.
     pub tails: Vec<(LaneId, Offset)>,
     pub checked: Checked,
     pub space: Space,
@@ -227,7 +227,7 @@ pub struct Space {
     pub freed: u64,
 }
 
-/// A lane is sealed to `upto`, and these are all the needs below it that the keeper's cut leaves open.
+/// A lane is sealed to `upto`, and these are all the needs below it that the primary's cut leaves open.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
     pub lane: LaneId,
@@ -267,7 +267,7 @@ pub enum NeedKind {
     Unfinished,
     /// An atomic change in several chunks, which a cut takes whole.
     Finished,
-    /// The keeper has not looked at these chunks, or leaves them out to keep its offer short.
+    /// The primary has not looked at these chunks, or leaves them out to keep its offer short.
     Unknown,
 }
 
@@ -286,7 +286,7 @@ pub enum Seal {
 /// What a node says of itself. It changes rarely, and only guides others: each answers from what it
 /// really has.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Card {
+pub struct NodeReport {
     pub incarnation: u64,
     /// The lanes that it is the author of.
     pub lanes: Vec<LaneId>,
@@ -315,17 +315,17 @@ pub struct Card {
     pub stuck: Vec<ShardId>,
     /// A lane's last range may end at [`OPEN`].
     pub holdings: BTreeMap<LaneId, Ranges>,
-    /// The thinned copies that may lack bytes which records name.
+    /// The compacted copies that may lack bytes which records name.
     pub in_doubt: LaneRanges,
     /// Named bytes that it lacks, and has found at no holder.
     pub gone: LaneRanges,
     /// The parts of those two in which it has all that the cut showed at the revision of its last sweep.
     pub excused: LaneRanges,
     /// The whole batches in which its last sweep missed bytes that another holder may have.
-    pub hollow: LaneRanges,
+    pub metadata_only: LaneRanges,
 }
 
-impl Card {
+impl NodeReport {
     /// The parts of its holdings that are no copies, because bytes that records name there may be absent.
     pub fn lacks(&self, lane: LaneId) -> Ranges {
         self.in_doubt.of(lane).iter().chain(self.gone.of(lane).iter()).collect()
@@ -363,29 +363,31 @@ pub enum Presence {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Listing {
-    pub card: Arc<Card>,
+    pub node_report: Arc<NodeReport>,
     pub presence: Presence,
     /// The copies that its site's cutter has moved to it from strained nodes.
     pub duties: Vec<Duty>,
     /// The shards that the cutter has made it a home of, ahead of the ring.
     pub pinned: Vec<ShardId>,
     /// It has long been much slower than the rest of its site, and sends its writers away.
-    pub shunned: bool,
+    pub avoided: bool,
     /// Its last process ended soon after a restart, and this one has yet to last.
     pub unsteady: bool,
 }
 
 impl Listing {
-    /// A node that keeps restarting finishes nothing, so it ranks with the slow, whatever its card says.
+    /// A node that keeps restarting finishes nothing, so it ranks with the slow, whatever its node report says.
     pub fn standing(&self) -> Standing {
-        self.card.standing.max(if self.unsteady { Standing::Slow } else { Standing::Fit })
+        self.node_report.standing.max(if self.unsteady { Standing::Slow } else { Standing::Fit })
     }
 
     /// As the node's own site last knew it.
-    pub fn testimony(&self) -> Testimony {
-        match self.presence == Presence::Up && !self.card.lanes.is_empty() {
-            true => Testimony::of_one_that_answers(self.card.doubt.is_some() && !self.card.is_excused),
-            false => Testimony::Silent,
+    pub fn witness_state(&self) -> WitnessState {
+        match self.presence == Presence::Up && !self.node_report.lanes.is_empty() {
+            true => WitnessState::of_one_that_answers(
+                self.node_report.doubt.is_some() && !self.node_report.is_excused,
+            ),
+            false => WitnessState::Silent,
         }
     }
 }
@@ -394,7 +396,7 @@ impl Listing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Duty {
     pub author: NodeId,
-    /// The partner's copy rather than the keeper's.
+    /// The partner's copy rather than the primary's.
     pub second: bool,
 }
 
@@ -434,9 +436,9 @@ pub struct Digest {
     /// The listings of its own site.
     pub news: News,
     /// Comes with the first listings, so that a new or emptied site has it before it fetches anything.
-    pub bar: Option<Arc<Cut>>,
-    /// The receiver is as old as the sender, or such a site has told the sender its bar.
-    pub knows_bar: bool,
+    pub prepared_floor: Option<Arc<Cut>>,
+    /// The receiver is as old as the sender, or such a site has told the sender its prepared floor.
+    pub knows_prepared_floor: bool,
     /// The term and step up to which it has the receiver's listings.
     pub received: (u64, u64),
     pub roll_call: RollCall,

@@ -1,4 +1,4 @@
-//! Messages on a side link, which joins two nodes' shortcuts. Each [`Favour`] gets one [`Help`], in order.
+//! Messages on a side link, which joins two nodes' fast paths. Each [`SideRequest`] gets one [`Help`], in order.
 //! The node that was dialled first sends an empty one, to say that it is ready.
 
 use bytes::Bytes;
@@ -7,7 +7,7 @@ use plait_model::{Block, CutName, ShardId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Favour {
+pub enum SideRequest {
     /// Also brings the blocks that the answer names, unless the asker holds them.
     LookUp {
         shard: ShardId,

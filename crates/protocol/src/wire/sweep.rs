@@ -81,7 +81,7 @@ pub struct Refill {
     pub id: u64,
     pub asked: Now,
     pub lane: LaneId,
-    /// The batches in which the holder has any of the data, thinned to it, each with its start.
+    /// The batches in which the holder has any of the data, compacted to it, each with its start.
     pub batches: Vec<(Offset, Bytes)>,
     /// It has no more of that.
     pub is_all: bool,

@@ -1,4 +1,4 @@
-//! How a site's nodes share its links to other sites: each reports its demand, and the cutter rations.
+//! How a site's nodes share its links to other sites: each reports its demand, and the cutter divides the link.
 
 use std::collections::BTreeMap;
 
@@ -44,7 +44,7 @@ pub type Demands = BTreeMap<SiteId, [Demand; 4]>;
 
 /// A limit on every node's traffic to a site, in bytes a second.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Ration {
+pub struct BandwidthShare {
     pub to: SiteId,
     /// It binds this class and all below.
     pub from: Class,

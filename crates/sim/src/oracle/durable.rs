@@ -27,7 +27,7 @@ pub struct Confirmed {
     pub flushed: BTreeSet<(OpId, SiteId)>,
     /// All that was ever flushed.
     pub ever_flushed: OpSet,
-    /// All that a site acknowledged while it may have forgotten its bar.
+    /// All that a site acknowledged while it may have forgotten its prepared floor.
     blindly: OpSet,
 }
 
@@ -72,7 +72,7 @@ impl Oracle {
                 if !live.iter().all(|it| is_at_hand(it) || self.is_declared(it.lane, it.offset)) {
                     return false;
                 }
-                let is_hollow = |&other: &OpId| {
+                let is_metadata_only = |&other: &OpId| {
                     let attempts = self.history.ops[other].attempts.iter();
                     let mut copies =
                         attempts.flat_map(|it| &it.records).filter(|it| it.path == record.path).peekable();
@@ -81,11 +81,12 @@ impl Oracle {
                         && copies.all(|it| self.live_blocks(other, it, &solid).iter().any(lacks))
                 };
                 let writers = self.files.state(&record.path, |it| it == op || solid.has(it));
-                let hollow: Vec<_> = writers.writers().filter(|&it| it != op).filter(is_hollow).collect();
-                if hollow.is_empty() {
+                let metadata_only: Vec<_> =
+                    writers.writers().filter(|&it| it != op).filter(is_metadata_only).collect();
+                if metadata_only.is_empty() {
                     return true;
                 }
-                solid.retain(|it| !hollow.contains(&it));
+                solid.retain(|it| !metadata_only.contains(&it));
             }
         };
         let is_kept = |record: &Record| {
@@ -287,11 +288,11 @@ impl Oracle {
             it.lane == block.lane && it.range.start < block.range().end && block.offset < it.range.end
         };
         let is_lost = |block| self.lost.iter().any(|it| hits(it, block));
-        let mut freight = BTreeMap::new();
+        let mut moved_data = BTreeMap::new();
         for ((_, put), (op, removal)) in self.history.records().zip(self.history.records().skip(1)) {
             let mut later = removal.departs_after.iter().flat_map(|&known| self.lost.iter().skip(known));
             let loss = later.find(|it| put.blocks().any(|block| hits(it, block)));
-            freight.extend(loss.map(|it| ((op, removal.path.clone()), it.time)));
+            moved_data.extend(loss.map(|it| ((op, removal.path.clone()), it.time)));
         }
         let paths = |test: &dyn Fn(&Record) -> bool| {
             let mut paths = BTreeMap::<_, Vec<_>>::new();
@@ -299,20 +300,20 @@ impl Oracle {
             records.for_each(|(op, it)| paths.entry(op).or_default().push(it.path.clone()));
             paths
         };
-        let mut hollow = paths(&|record| record.blocks().any(is_lost));
+        let mut metadata_only = paths(&|record| record.blocks().any(is_lost));
         // Another attempt may still have them, once a cut has taken it, unless a restore has taken it back.
         let is_taken = |at: Position| {
             self.sites.iter().any(|&site| self.newest_cut(site).contains(at))
                 && self.exists(at.lane, &(at.end - 1..at.end))
         };
         for (op, sound) in paths(&|record| is_taken(record.at) && !record.blocks().any(is_lost)) {
-            hollow.entry(op).and_modify(|paths| paths.retain(|path| !sound.contains(path)));
+            metadata_only.entry(op).and_modify(|paths| paths.retain(|path| !sound.contains(path)));
         }
-        hollow.retain(|_, paths| !paths.is_empty());
+        metadata_only.retain(|_, paths| !paths.is_empty());
         let sparse = paths(&|record| record.pieces.iter().any(|it| it.size() > 0 && it.block().is_none()));
-        (self.files.hollow, self.files.sparse) = (hollow, sparse);
+        (self.files.metadata_only, self.files.sparse) = (metadata_only, sparse);
         let orphans = self.history.orphans.iter().map(|op| self.history.ops[op].key).collect();
-        (self.files.lost_freight, self.files.orphans) = (freight, orphans);
+        (self.files.lost_moved_data, self.files.orphans) = (moved_data, orphans);
     }
 
     /// An operator has declared ranges lost, which excuses nothing that a flush still covers.
@@ -412,7 +413,7 @@ impl Oracle {
         self.disks.damaged.is_some() && self.sites.iter().any(|&site| self.is_beyond(site, |_| true))
     }
 
-    /// Whether a site that had forgotten its bar has acknowledged a record whose bytes were freed everywhere, and that no
+    /// Whether a site that had forgotten its prepared floor has acknowledged a record whose bytes were freed everywhere, and that no
     /// site has shown. Nothing tells it from one that was never acknowledged, so only an operator can let it in.
     pub fn has_acknowledged_freed_bytes(&self) -> bool {
         let is_freed = |block: Block| {

@@ -217,10 +217,10 @@ pub struct Files {
     /// By the late file that keeps them.
     late: BTreeMap<Path, Vec<Late>>,
     /// The paths at which each operation names bytes that are declared lost, and those where it has holes.
-    pub hollow: BTreeMap<OpId, Vec<Path>>,
+    pub metadata_only: BTreeMap<OpId, Vec<Path>>,
     pub sparse: BTreeMap<OpId, Vec<Path>>,
     /// The paths from which each rename took bytes that were declared lost afterwards, and when.
-    pub lost_freight: BTreeMap<(OpId, Path), Time>,
+    pub lost_moved_data: BTreeMap<(OpId, Path), Time>,
     /// The keys of what is declared lost, and of its causal past. Only those may be absent under their effects.
     pub orphans: BTreeSet<OrderKey>,
 }
@@ -385,7 +385,7 @@ impl Files {
         shown.sort_by_key(|&(key, ..)| key);
         // Renames with one stamp share their late file.
         shown.dedup_by_key(|&mut (key, ..)| key);
-        for at in (0..shown.len()).rev().filter(|_| !self.lost_freight.is_empty()) {
+        for at in (0..shown.len()).rev().filter(|_| !self.lost_moved_data.is_empty()) {
             if self.is_undone(path, shown[at].1, &shown[at + 1..]) {
                 shown[at].2 = &Entry::Undone;
             }
@@ -395,13 +395,13 @@ impl Files {
 
     /// Whether `op` took lost bytes from the path, and none of what came `later` made use of the room.
     fn is_undone(&self, path: &Path, op: OpId, later: &[(OrderKey, OpId, &Entry)]) -> bool {
-        let Some(&declared) = self.lost_freight.get(&(op, path.clone())) else { return false };
+        let Some(&declared) = self.lost_moved_data.get(&(op, path.clone())) else { return false };
         !later.iter().any(|&(key, op, entry)| match entry {
             Entry::MovedAway(..) => true,
             Entry::Effect(
                 Effect::Append(_) | Effect::WriteAt(..) | Effect::Truncate(_) | Effect::Rewrite,
                 _,
-            ) => key.time <= declared && !self.hollow.contains_key(&op),
+            ) => key.time <= declared && !self.metadata_only.contains_key(&op),
             _ => false,
         })
     }
@@ -417,9 +417,9 @@ impl Files {
     fn fold<'a>(&self, path: &Path, entries: Vec<(OrderKey, OpId, &'a Entry)>) -> State<'a> {
         let is_moved = |key| entries.iter().any(|(.., entry)| entry.moves(key));
         let is_lost = |born| {
-            let is_hollow = |op| self.hollow.get(&op).is_some_and(|paths| paths.contains(path));
+            let is_metadata_only = |op| self.metadata_only.get(&op).is_some_and(|paths| paths.contains(path));
             match entries.iter().find(|&&(key, ..)| key == born) {
-                Some(&(_, op, it)) => matches!(it, Entry::Effect(Effect::Put(_), _)) && is_hollow(op),
+                Some(&(_, op, it)) => matches!(it, Entry::Effect(Effect::Put(_), _)) && is_metadata_only(op),
                 None => self.orphans.contains(&born),
             }
         };
@@ -441,7 +441,7 @@ impl Files {
             {
                 continue;
             }
-            let effect = match self.hollow.get(&op) {
+            let effect = match self.metadata_only.get(&op) {
                 Some(paths) if paths.contains(path) || !matches!(effect, Effect::Put(_)) => {
                     let is_sparse = |op| self.sparse.get(&op).is_some_and(|paths| paths.contains(path));
                     let Some(effect) = state.without_lost_bytes(effect, is_sparse) else { continue };

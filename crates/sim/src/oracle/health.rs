@@ -44,7 +44,7 @@ pub enum Excuse {
     Writes(SiteId),
     /// It lacks more than one machine.
     Leases(SiteId),
-    /// It has old disks, and perhaps nobody who can tell it the bar that it has forgotten.
+    /// It has old disks, and perhaps nobody who can tell it the prepared floor that it has forgotten.
     Blind(SiteId),
     /// It lacks more than one machine, or it needs another site and has none.
     Reads(SiteId),
@@ -84,7 +84,7 @@ struct Site {
     unproven: BTreeSet<NodeId>,
     /// It is new or has lost a disk, was in doubt, and has not heard every disk since.
     may_be_behind: bool,
-    /// See [`Excuse::Blind`]. That bar may lie on any disk that it has not heard since.
+    /// See [`Excuse::Blind`]. That prepared floor may lie on any disk that it has not heard since.
     is_blind: bool,
     /// Since when it has been in touch with each other site, without a break.
     in_touch: BTreeMap<SiteId, Now>,

@@ -104,7 +104,7 @@ impl Oracle {
             for (at, &(key, id, effect)) in writes.iter().enumerate() {
                 let (op, Some(effect)) = (&self.history.ops[id], effect) else { continue };
                 let mut later = writes[at + 1..].iter();
-                let has_bytes = !self.files.hollow.contains_key(&id);
+                let has_bytes = !self.files.metadata_only.contains_key(&id);
                 let is_changed = |later: Option<&Effect>| later.is_none_or(|later| overwrites(later, effect));
                 let effect = if op.returned.is_none() {
                     continue;
@@ -164,7 +164,7 @@ impl Oracle {
             let past = self.history.causal_past([rename]);
             let is_undone = |op: OpId| {
                 self.history.ops[op].is_lost()
-                    || self.files.lost_freight.contains_key(&(op, entry.path.clone()))
+                    || self.files.lost_moved_data.contains_key(&(op, entry.path.clone()))
             };
             let mut since = writes.iter().filter(|(key, ..)| key.time >= entry.time && *key < put);
             since
@@ -188,7 +188,7 @@ impl Oracle {
             let is_whole = |&(key, op, effect): &(_, OpId, Option<&Effect>)| {
                 let is_void = matches!(effect, Some(Effect::ToFile(..)))
                     && self.files.is_void(&entry.path, &shown, key, op);
-                placed.has(op) && !is_void && !self.files.hollow.contains_key(&op)
+                placed.has(op) && !is_void && !self.files.metadata_only.contains_key(&op)
             };
             writes.iter().filter(|(key, ..)| key.time == entry.time).all(is_whole)
         };

@@ -173,7 +173,7 @@ impl History {
                     at: position,
                     lost: false,
                     pieces: change.pieces().into(),
-                    departs_after: change.freight().map(|freight| freight.losses as usize),
+                    departs_after: change.moved_data().map(|moved_data| moved_data.losses as usize),
                 };
                 let is_borrowed = |block| op.borrowed.as_ref().is_none_or(|blocks| blocks.contains(&block));
                 assert!(record.blocks().all(is_borrowed), "no copying: {:?} has copied its bytes", op.key);

@@ -45,7 +45,7 @@ impl Oracle {
         self.space.data.insert(batch.header.lane, batch.header.data());
     }
 
-    /// What no floor or bar may have passed: each site's cut of a window ago.
+    /// What no floor or prepared floor may have passed: each site's cut of a window ago.
     fn old_cuts(&self) -> impl Iterator<Item = Arc<Cut>> {
         self.cuts_before(self.space.window)
     }

@@ -85,7 +85,7 @@ impl Oracle {
             self.check_nothing_freed_comes_back(&cut);
             Arc::make_mut(self.newest.entry(cutter.site).or_default()).join(&cut);
             self.note_newest(cutter.site);
-            if !self.files.hollow.is_empty() {
+            if !self.files.metadata_only.is_empty() {
                 self.note_lost_bytes();
             }
             self.cuts.insert(*name, cut);

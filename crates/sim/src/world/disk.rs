@@ -77,10 +77,10 @@ impl Disk {
             (self.cut.as_ref().map(|(_, cut)| Cut::clone(cut)), self.topology.as_deref().cloned());
         self.pledge.iter_mut().for_each(|(job, _)| *job = 0);
         let pledge = self.pledge.as_ref().map(|(_, pledge)| Pledged::clone(pledge));
-        let thinned = self.batches.values().filter(|batch| batch.is_thinned());
+        let compacted = self.batches.values().filter(|batch| batch.is_compacted());
         Recovered {
             held: self.held(),
-            thinned: thinned.map(|it| (it.header.lane, it.header.start..it.header.end())).collect(),
+            compacted: compacted.map(|it| (it.header.lane, it.header.start..it.header.end())).collect(),
             cut,
             topology,
             policy: self.policy.clone(),
@@ -186,13 +186,13 @@ impl Disk {
         run
     }
 
-    /// Stores batches that have come from elsewhere. A thinned one adds to what the disk has.
+    /// Stores batches that have come from elsewhere. A compacted one adds to what the disk has.
     pub(super) fn add(&mut self, batches: &[Batch]) {
         let with_own = |batch: &Batch| {
             let place = (batch.header.lane, batch.header.start);
-            match self.batches.get(&place).filter(|_| batch.is_thinned() && !self.rotten.contains(&place)) {
-                Some(own) if own.is_thinned() => {
-                    Batch::thinned(&own.outline(), &own.remains().with(&batch.remains()))
+            match self.batches.get(&place).filter(|_| batch.is_compacted() && !self.rotten.contains(&place)) {
+                Some(own) if own.is_compacted() => {
+                    Batch::compacted(&own.outline(), &own.remains().with(&batch.remains()))
                 }
                 own => own.unwrap_or(batch).clone(),
             }
@@ -203,7 +203,7 @@ impl Disk {
     fn lacking(&self, Unnamed { lane, ranges, checked, .. }: &Unnamed) -> Vec<Lack> {
         let (unused, mut lacks) = (ranges.unused(), Vec::new());
         for (_, batch) in
-            self.batches.range((*lane, 0)..(*lane, checked.end())).filter(|(_, it)| it.is_thinned())
+            self.batches.range((*lane, 0)..(*lane, checked.end())).filter(|(_, it)| it.is_compacted())
         {
             let bytes =
                 checked.within(batch.header.data()).collect::<Ranges>().without(&batch.remains().ranges);
@@ -218,17 +218,17 @@ impl Disk {
     /// Frees every byte that it may, however few, so that a wrong verdict shows.
     fn free(&mut self, unnamed: Unnamed) {
         let (lane, ranges) = (unnamed.lane, unnamed.dead_of(unnamed.ranges.unused()));
-        let mut thinned = Vec::new();
+        let mut compacted = Vec::new();
         let batches = self.batches.range((lane, 0)..(lane, ranges.end()));
         for (_, batch) in batches.filter(|(place, _)| !self.rotten.contains(place)) {
             let had = batch.remains();
             let left = had.without(&ranges);
             if left.bytes.len() < had.bytes.len() {
                 self.freed += (had.bytes.len() - left.bytes.len()) as u64;
-                thinned.push(Batch::thinned(&batch.outline(), &left));
+                compacted.push(Batch::compacted(&batch.outline(), &left));
             }
         }
-        self.keep(&thinned);
+        self.keep(&compacted);
     }
 
     fn delete(&mut self, lane: LaneId, range: Range<Offset>) -> Ranges {

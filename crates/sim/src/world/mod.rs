@@ -3,6 +3,7 @@
 mod agenda;
 mod caps;
 mod disk;
+mod fast_paths;
 mod faults;
 mod history;
 mod holdings;
@@ -10,7 +11,6 @@ mod host;
 mod index;
 mod injected;
 mod net;
-mod shortcuts;
 mod stranded;
 mod trace;
 pub mod traffic;

@@ -101,7 +101,7 @@ async fn restart_apart(sim: &Sim) -> Vec<u64> {
     apart.into_iter().collect()
 }
 
-async fn bars_kim_and_limits(sim: &Sim, home: NodeId) -> [bool; 2] {
+async fn prepared_floors_kim_and_limits(sim: &Sim, home: NodeId) -> [bool; 2] {
     [is_denied(sim, home).await, open(sim, home).await.session.quota().await.unwrap().is_some()]
 }
 
@@ -122,7 +122,7 @@ fn a_revoked_administrators_acts_at_a_restarted_site_are_undone() {
             sim.world().heal(apart);
             sim.sleep(SOON).await;
             for home in [node(0, 0), node(0, 1), node(1, 0)] {
-                assert_eq!(bars_kim_and_limits(sim, home).await, [false; 2]);
+                assert_eq!(prepared_floors_kim_and_limits(sim, home).await, [false; 2]);
             }
         });
     }
@@ -250,7 +250,7 @@ fn another_administrators_are_in_force_at_once_and_outlast_her_later_revocation(
         revoke_eve(sim, node(1, 0)).await;
         sim.sleep(SOON).await;
         for home in [node(0, 0), node(1, 0)] {
-            assert_eq!(bars_kim_and_limits(sim, home).await, [true; 2]);
+            assert_eq!(prepared_floors_kim_and_limits(sim, home).await, [true; 2]);
         }
     });
 }

@@ -23,7 +23,7 @@ struct Rounds {
     cut: Cut,
     /// Proposals that took more.
     steps: usize,
-    /// Needs that keepers sent to the cutter.
+    /// Needs that primaries sent to the cutter.
     needs: usize,
     /// Bytes that proposals took on their connections.
     proposed: usize,

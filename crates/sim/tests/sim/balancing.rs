@@ -287,7 +287,7 @@ fn a_large_site_does_not_keep_a_starved_cutter() {
 }
 
 #[test]
-fn a_silent_courier_leaves_each_shard_a_current_replica() {
+fn a_silent_feed_relay_leaves_each_shard_a_current_replica() {
     case(&[LARGE], async |sim| {
         let (mut silent, client) = (None, open(sim, node(0, 10)).await);
         sim.world().lose(move |_, to, message| match message {

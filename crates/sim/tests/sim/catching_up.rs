@@ -81,7 +81,7 @@ fn a_backlog_leaves_the_index_to_local_writers() {
 }
 
 #[test]
-fn a_lane_catches_up_though_its_keeper_is_late_to_every_tick() {
+fn a_lane_catches_up_though_its_primary_is_late_to_every_tick() {
     case(&[THREE, THREE], async |sim| {
         (0..3).for_each(|number| sim.world().change(node(1, number), |it| it.step = ms(70)));
         let writer = write_until(sim, node(0, 0), Size { data: 30_000, meta: 1000 }, sim.now() + ms(16_000));
@@ -149,7 +149,7 @@ fn a_restored_site_takes_back_its_own_records_eagerly() {
         let (disks, writer) = (back_up(sim, 0), open(sim, node(0, 0)).await);
         (0..3).for_each(|number| sim.world().change(node(1, number), |it| it.index = ms(15_000)));
         let unheard = sim.world().lose(|from, _, it| {
-            from.site == SiteId(0) && matches!(it, Message::Lasting(_) | Message::Errand { .. })
+            from.site == SiteId(0) && matches!(it, Message::Lasting(_) | Message::CutterCall { .. })
         });
         write_records(&writer).await;
         sim.sleep(ms(1000)).await;

@@ -1,7 +1,7 @@
 //! A site restarts while an early session's write waits for a backlog.
 
 use plait_model::SiteId;
-use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::peer::{CutterCall, Message};
 use plait_sim::node;
 
 use crate::restarts::restart_site;
@@ -42,7 +42,10 @@ fn unless_it_was_flushed_before_word_of_its_cut_had_left() {
         let disks = back_up(sim, HERE.0);
         let unheard = sim.world().lose(|from, _, it| {
             from.site == HERE
-                && matches!(it, Message::Errand { errand: Errand::Digest(_), .. } | Message::Lasting(_))
+                && matches!(
+                    it,
+                    Message::CutterCall { cutter_call: CutterCall::Digest(_), .. } | Message::Lasting(_)
+                )
         });
         sim.world().heal([backlog]);
         client.flush(AGES).await.unwrap();

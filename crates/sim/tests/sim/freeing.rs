@@ -164,7 +164,7 @@ fn a_replica_that_lacks_records_is_not_taken_to_say_that_their_bytes_are_dead() 
     });
 }
 
-/// A cluster whose copies of the first node's lanes are thinned.
+/// A cluster whose copies of the first node's lanes are compacted.
 async fn thin_the_copies(sim: &Sim) {
     publish(sim, node(0, 0), "dead", "bytes").await;
     crate::floor::delete(sim, node(0, 0), "dead").await;
@@ -172,7 +172,7 @@ async fn thin_the_copies(sim: &Sim) {
 }
 
 #[test]
-fn renames_of_young_files_in_thinned_regions_hold_up_no_flush_while_the_floor_stands_still() {
+fn renames_of_young_files_in_compacted_regions_hold_up_no_flush_while_the_floor_stands_still() {
     case(&[BRIEF, BRIEF, BRIEF], async |sim| {
         thin_the_copies(sim).await;
         sim.world().isolate(SiteId(2));
@@ -188,7 +188,7 @@ fn renames_of_young_files_in_thinned_regions_hold_up_no_flush_while_the_floor_st
 }
 
 #[test]
-fn a_new_cutter_confirms_flushes_from_thinned_copies_beside_one_slow_replica() {
+fn a_new_cutter_confirms_flushes_from_compacted_copies_beside_one_slow_replica() {
     for slow in 0..2 {
         case(&[BRIEF, Shape { nodes: 4, ..BRIEF }], async move |sim| {
             thin_the_copies(sim).await;

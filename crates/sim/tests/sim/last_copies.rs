@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use plait_model::SiteId;
-use plait_protocol::wire::peer::{Errand, Message, Run};
+use plait_protocol::wire::peer::{CutterCall, Message, Run};
 use plait_protocol::wire::sweep::Sweep;
 use plait_sim::{Crash, Fullness, World, node, noise};
 
@@ -289,11 +289,11 @@ fn a_restart_with_a_backlog_lists_nothing_as_missing() {
 }
 
 #[test]
-fn a_commit_that_waits_in_a_keepers_memory_when_its_site_is_retired_keeps_its_staged_data() {
+fn a_commit_that_waits_in_a_primarys_memory_when_its_site_is_retired_keeps_its_staged_data() {
     case(&[BRIEF, BRIEF], async |sim| {
         let (writer, other) = (open(sim, node(1, 0)).await, open(sim, node(1, 0)).await);
         let (data, unshipped) = (Bytes::from(noise(1, limits::BLOCK + 1)), Cell::new(0));
-        // The commit arrives behind a backlog of records, which a keeper takes in slowly.
+        // The commit arrives behind a backlog of records, which a primary takes in slowly.
         let pause = async {
             sim.sleep(SOON).await;
             unshipped.set(stop_shipping(sim, |_| true));
@@ -358,7 +358,7 @@ fn a_rename_of_a_file_whose_overwritten_bytes_are_freed_holds_up_no_flush_while_
         for _ in 0..5 {
             writer.put("later", "data").await.unwrap();
             writer.flush(SOON).await.unwrap();
-            // A new cutter has every thinned copy checked.
+            // A new cutter has every compacted copy checked.
             restart_with(sim, node(1, 2), None);
             sim.sleep(SOON).await;
         }
@@ -399,8 +399,9 @@ fn bytes_that_a_silent_site_freed_by_a_floor_that_no_other_remembers_hold_up_no_
         publish(sim, node(2, 0), "f", "bytes").await;
         delete(sim, node(2, 0), "f").await;
         space_is_freed(sim, node(2, 0)).await;
-        let unheard =
-            sim.world().lose(|_, _, it| matches!(it, Message::Errand { errand: Errand::Floor(_), .. }));
+        let unheard = sim
+            .world()
+            .lose(|_, _, it| matches!(it, Message::CutterCall { cutter_call: CutterCall::Floor(_), .. }));
         let unanswered = sim.world().lose(|_, _, it| matches!(it, Message::Sweep(Sweep::Refill { .. })));
         (0..2).for_each(|site| wipe(sim, site));
         sim.sleep(AGES).await;
@@ -482,7 +483,7 @@ fn data_that_a_slow_disk_writes_again_after_it_was_freed_is_freed_again() {
                     after: 0..0,
                     hurried: false,
                     is_spare: false,
-                    bar_checksum: 0,
+                    prepared_floor_checksum: 0,
                     restarts: 0,
                 },
             );
@@ -539,7 +540,10 @@ fn a_restored_site_lists_what_an_early_write_read_from_the_destroyed_site_that_s
         // No word of the cut that holds the write back leaves the site.
         let unheard = sim.world().lose(|from, _, it| {
             from.site == HOME.site
-                && matches!(it, Message::Errand { errand: Errand::Digest(_), .. } | Message::Lasting(_))
+                && matches!(
+                    it,
+                    Message::CutterCall { cutter_call: CutterCall::Digest(_), .. } | Message::Lasting(_)
+                )
         });
         early.put("g", "effect").await.unwrap();
         sees(sim, &open(sim, far).await, "g", "effect").await;
@@ -571,7 +575,7 @@ fn an_acknowledged_rename_of_bytes_that_a_restored_site_never_had_again_is_liste
             crate::floor::floor_passes(sim, HOME).await;
             sim.sleep(ms(500)).await;
             sim.world().isolate(SiteId(1));
-            // A message that is on its way, also from one of its own nodes, would remind it of the bar.
+            // A message that is on its way, also from one of its own nodes, would remind it of the prepared floor.
             disks.iter().for_each(|&(node, _)| sim.world().end_process(node, Crash::Kill));
             sim.sleep(ms(200)).await;
             restore(sim, disks);

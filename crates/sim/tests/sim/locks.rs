@@ -24,7 +24,7 @@ async fn is_busy(client: &Client, name: &str) -> bool {
     client.session.try_lock(key(name), ALL).await.unwrap().is_some()
 }
 
-/// Waits for the lock, also through spells without a ruling.
+/// Waits for the lock, also through spells without a lock result.
 async fn lock(client: &Client, name: &str) {
     for attempts in 0.. {
         match client.session.try_lock(key(name), ALL).await {
@@ -39,7 +39,7 @@ async fn unlock(client: &Client, name: &str) -> Result<(), Error> {
     client.session.unlock(key(name), Vec::new()).await
 }
 
-/// Keeps what the node writes out of every cut: it reports none of it, and no other keeper can seal it.
+/// Keeps what the node writes out of every cut: it reports none of it, and no other primary can seal it.
 fn keep_unpublished(sim: &Sim, author: NodeId) -> u64 {
     sim.world().lose(move |from, _, message| match message {
         Message::ToCutter(_) | Message::ToVoter(_) => from == author,
@@ -401,7 +401,7 @@ fn an_idle_holder_keeps_its_lock_while_each_node_restarts_as_soon_as_the_status_
 }
 
 #[test]
-fn locks_stay_held_when_their_panels_grow_beside_a_silent_node() {
+fn locks_stay_held_when_their_voter_groups_grow_beside_a_silent_node() {
     for added in 1..=3 {
         case(&[THREE], async move |sim| {
             let (holder, rival) = (open(sim, node(0, 1)).await, open(sim, node(0, 2)).await);
@@ -440,7 +440,7 @@ fn without_a_majority_nothing_is_granted_and_only_holders_cannot_write() {
 }
 
 #[test]
-fn each_name_has_one_creator_at_a_site_and_asks_only_its_panel() {
+fn each_name_has_one_creator_at_a_site_and_asks_only_its_voter_group() {
     case(&[Shape::of(30)], async |sim| {
         let clients = join_all([0, 9, 21].map(|home| open(sim, node(0, home)))).await;
         let create = async |client: &Client, name: &str| match client.session.claim(name).await {
@@ -553,8 +553,9 @@ fn a_vote_from_before_a_restart_counts_for_no_grant() {
             open(sim, home).await.session.test_lock(key("lock"), ALL).await.unwrap();
             sim.sleep(ms(300)).await;
         }
-        let (panel, outside): (Vec<_>, Vec<_>) = nodes.iter().partition(|&it| asked.borrow().contains(it));
-        let (&[a, b, restarted, c, d], &[home]): (&[NodeId], &[NodeId]) = (&panel, &outside) else {
+        let (voter_group, outside): (Vec<_>, Vec<_>) =
+            nodes.iter().partition(|&it| asked.borrow().contains(it));
+        let (&[a, b, restarted, c, d], &[home]): (&[NodeId], &[NodeId]) = (&voter_group, &outside) else {
             panic!()
         };
         let (late, rest) = ([a, b], [c, d]);
@@ -577,7 +578,7 @@ fn a_vote_from_before_a_restart_counts_for_no_grant() {
 }
 
 #[test]
-fn locks_stay_held_when_their_panels_change() {
+fn locks_stay_held_when_their_voter_groups_change() {
     case(&[THREE], async |sim| {
         let (holder, rival) = (open(sim, node(0, 1)).await, open(sim, node(0, 2)).await);
         let names: Vec<_> = (0..12).map(|number| format!("lock{number}")).collect();
@@ -603,8 +604,8 @@ fn a_lock_that_a_bare_majority_granted_outlasts_the_removal_of_one_of_them() {
             let (first, deaf) = (std::cell::Cell::new(None), 2..2 + (size.min(5) - 1) / 2);
             sim.world().lose(move |_, to, it| match it {
                 Message::Locks(LockMessage::Asks(asks)) if deaf.contains(&to.number) => {
-                    first.set(first.get().or(Some(asks[0].panels)));
-                    first.get() == Some(asks[0].panels)
+                    first.set(first.get().or(Some(asks[0].voter_groups)));
+                    first.get() == Some(asks[0].voter_groups)
                 }
                 _ => false,
             });
@@ -618,7 +619,7 @@ fn a_lock_that_a_bare_majority_granted_outlasts_the_removal_of_one_of_them() {
 }
 
 #[test]
-fn a_name_stays_taken_when_its_panel_changes_while_both_disks_of_its_write_are_cut_off() {
+fn a_name_stays_taken_when_its_voter_group_changes_while_both_disks_of_its_write_are_cut_off() {
     case(&[Shape::of(12)], async |sim| {
         let (home, names) = (node(0, 11), [0, 1, 2, 3, 4, 5].map(|number| format!("name{number}")));
         let creator = open(sim, home).await;

@@ -237,7 +237,7 @@ fn the_files_in_a_lost_part_of_a_published_rename_go_back() {
 }
 
 #[test]
-fn a_new_site_serves_reads_though_the_end_of_a_rename_below_its_bar_is_lost() {
+fn a_new_site_serves_reads_though_the_end_of_a_rename_below_its_prepared_floor_is_lost() {
     case(&[BRIEF], async |sim| {
         let [first, ..] = rename_in_three_batches(sim).await;
         floor::floor_passes(sim, node(0, 0)).await;
@@ -266,14 +266,14 @@ fn a_large_site_publishes_through_the_loss_of_group_heads_and_its_cutter() {
 }
 
 #[test]
-fn a_large_site_publishes_although_its_couriers_deliver_nothing() {
+fn a_large_site_publishes_although_its_feed_relays_deliver_nothing() {
     case(&[Shape::of(30)], async |sim| {
         let lost = Rc::new(Cell::new(0));
         let counted = lost.clone();
         sim.world().lose(move |_, _, message| {
-            let is_for_courier = matches!(message, Message::PassOn(_));
-            counted.set(counted.get() + u32::from(is_for_courier));
-            is_for_courier
+            let is_for_feed_relay = matches!(message, Message::PassOn(_));
+            counted.set(counted.get() + u32::from(is_for_feed_relay));
+            is_for_feed_relay
         });
         for (number, data) in [(6, "1"), (7, "2"), (8, "3")] {
             let published = sim.within(SOON, publish(sim, node(0, number), "f", data)).await;

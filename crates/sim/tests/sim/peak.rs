@@ -11,7 +11,7 @@ const FIVE: Shape = Shape::of(5);
 const SEVEN: Shape = Shape::of(7);
 /// Their sites are a round trip of 150 ms apart.
 const AUTHOR: NodeId = node(1, 0);
-const KEEPER: NodeId = node(2, 1);
+const PRIMARY: NodeId = node(2, 1);
 const READER: NodeId = node(2, 0);
 /// Together they write 10 MB a second.
 const WRITERS: u32 = 8;
@@ -79,26 +79,26 @@ async fn pause_for_a_while(sim: &Sim, victim: NodeId) {
 }
 
 #[test]
-fn a_busy_lane_moves_off_a_starved_keeper_without_a_pause() {
+fn a_busy_lane_moves_off_a_starved_primary_without_a_pause() {
     stays_within(ms(700), 1500, async |sim| {
         for _ in 0..70 {
-            sim.world().stall(KEEPER, ms(70));
+            sim.world().stall(PRIMARY, ms(70));
             sim.sleep(ms(100)).await;
         }
-        let stored = sim.world().stored_bytes(KEEPER);
+        let stored = sim.world().stored_bytes(PRIMARY);
         sim.sleep(ms(500)).await;
-        assert_eq!(sim.world().stored_bytes(KEEPER), stored, "the lane has left");
+        assert_eq!(sim.world().stored_bytes(PRIMARY), stored, "the lane has left");
     });
 }
 
 #[test]
-fn a_busy_lane_waits_briefly_for_a_keeper_that_dies_and_not_for_its_return() {
-    stays_within(ms(1500), 60_000, async |sim| kill_for_a_while(sim, KEEPER).await);
+fn a_busy_lane_waits_briefly_for_a_primary_that_dies_and_not_for_its_return() {
+    stays_within(ms(1500), 60_000, async |sim| kill_for_a_while(sim, PRIMARY).await);
 }
 
 #[test]
 fn and_for_one_that_pauses() {
-    stays_within(ms(1500), 60_000, async |sim| pause_for_a_while(sim, KEEPER).await);
+    stays_within(ms(1500), 60_000, async |sim| pause_for_a_while(sim, PRIMARY).await);
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn and_for_the_next_one_that_dies() {
 
 #[test]
 fn and_for_slow_start_with_small_packets() {
-    stays_within(ms(2200), 1500, async |sim| kill_for_a_while(sim, KEEPER).await);
+    stays_within(ms(2200), 1500, async |sim| kill_for_a_while(sim, PRIMARY).await);
 }
 
 #[test]

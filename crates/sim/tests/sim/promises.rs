@@ -138,7 +138,7 @@ fn a_stuck_lane_holds_back_only_the_logs_that_read_from_it() {
 }
 
 #[test]
-fn a_log_with_more_needs_than_a_keeper_remembers_is_released_in_order() {
+fn a_log_with_more_needs_than_a_primary_remembers_is_released_in_order() {
     case(&[THREE, THREE], async |sim| {
         let stopped = stop_shipping(sim, |lane| lane.author() == node(0, 0));
         let (source, dependent) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);

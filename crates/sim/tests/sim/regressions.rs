@@ -127,7 +127,7 @@ fn a_backlog_drains_over_a_thin_link_without_being_sent_twice() {
 }
 
 #[test]
-fn a_keeper_that_cannot_reach_the_author_stays_with_another_holder() {
+fn a_primary_that_cannot_reach_the_author_stays_with_another_holder() {
     case(&[THREE, THREE], async |sim| {
         let (writer, reader) = (open(sim, node(0, 0)).await, open(sim, node(1, 2)).await);
         sim.world().cut(&[node(0, 0)], &[node(1, 0)]);
@@ -229,7 +229,7 @@ fn a_slow_cutter_does_not_keep_deposing_its_successor() {
 }
 
 #[test]
-fn a_keeper_whose_only_partner_is_behind_a_crawling_stream_hands_over() {
+fn a_primary_whose_only_partner_is_behind_a_crawling_stream_hands_over() {
     case(&[THREE, Shape { nodes_per_machine: 2, ..THREE }], async |sim| {
         let (writer, reader) = (open(sim, node(0, 0)).await, open(sim, node(1, 2)).await);
         sim.world().crawl(node(1, 0), node(1, 2), Channel::Bulk, ms(60_000));
@@ -380,9 +380,9 @@ fn two_sites_carry_on_when_their_cutters_cannot_reach_each_other() {
     }
 }
 
-/// The keeper is also the cutter, so to it and to the node beside it the only other machine seems down.
+/// The primary is also the cutter, so to it and to the node beside it the only other machine seems down.
 #[test]
-fn a_keeper_that_cannot_reach_the_only_other_machine_leaves_its_lanes_to_one_that_can() {
+fn a_primary_that_cannot_reach_the_only_other_machine_leaves_its_lanes_to_one_that_can() {
     case(&[Shape { nodes_per_machine: 2, ..Shape::of(4) }, THREE], async |sim| {
         sim.drain(node(0, 1)).await;
         sim.set_state(node(0, 1), MemberState::Removed).await;

@@ -9,7 +9,7 @@ use plait_model::access::Policy;
 use plait_model::status::Waiting;
 use plait_protocol::wire::lasting::Lasting;
 use plait_protocol::wire::peer::Message;
-use plait_protocol::wire::roundup::Roundup;
+use plait_protocol::wire::read_barrier::ReadBarrier;
 use plait_sim::{Crash, node, noise};
 
 use crate::*;
@@ -311,7 +311,7 @@ fn an_operator_vouches_through_another_site_and_only_for_that_moment() {
         let words = Rc::new(RefCell::new(Vec::new()));
         let seen = words.clone();
         let untold = sim.world().lose(move |from, to, message| {
-            if matches!(message, Message::Roundup(Roundup::Vouch { .. })) {
+            if matches!(message, Message::ReadBarrier(ReadBarrier::Vouch { .. })) {
                 seen.borrow_mut().push((from, to, message.clone()));
             }
             matches!(message, Message::Lasting(Lasting::Tell(..)))

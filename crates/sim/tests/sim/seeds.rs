@@ -48,7 +48,7 @@ fn most_runs_free_data() {
 }
 
 #[test]
-fn runs_ask_favours() {
+fn runs_ask_side_requests() {
     let is_helped =
         |seed| random::run(seed, Trace::Off).checks.0.contains_key("reads that a favour finished");
     assert!((0..40).any(is_helped));

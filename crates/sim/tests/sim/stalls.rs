@@ -14,17 +14,17 @@ use crate::*;
 
 /// Each node of the second site in turn cannot reach the author, whose partner is gone. One of them keeps its lanes.
 #[test]
-fn a_lane_arrives_though_its_keeper_cannot_reach_its_only_holder() {
+fn a_lane_arrives_though_its_primary_cannot_reach_its_only_holder() {
     case(&[THREE, THREE], async |sim| {
         let author = node(0, 0);
-        for (keeper, path) in (0..3).map(|number| node(1, number)).zip(["a", "b", "c"]) {
-            let link = sim.world().cut(&[author], &[keeper]);
+        for (primary, path) in (0..3).map(|number| node(1, number)).zip(["a", "b", "c"]) {
+            let link = sim.world().cut(&[author], &[primary]);
             // No other node of the first site gives the lane away.
             let others = sim.world().lose(move |from, to, message| {
                 from != author && from.site != to.site && matches!(message, Message::Shipped { .. })
             });
             publish(sim, author, path, "data").await;
-            sees(sim, &open(sim, keeper).await, path, "data").await;
+            sees(sim, &open(sim, primary).await, path, "data").await;
             sim.world().heal(link.into_iter().chain([others]));
             sim.sleep(ms(3000)).await;
         }
@@ -32,16 +32,16 @@ fn a_lane_arrives_though_its_keeper_cannot_reach_its_only_holder() {
 }
 
 #[test]
-fn a_restored_site_gets_a_finished_lane_whose_only_holder_its_keeper_cannot_reach() {
-    for keeper in 0..3 {
+fn a_restored_site_gets_a_finished_lane_whose_only_holder_its_primary_cannot_reach() {
+    for primary in 0..3 {
         case(&[THREE, Shape { remote_copies: 1, ..THREE }], async move |sim| {
             let disks = back_up(sim, 0);
             publish(sim, node(0, 0), "f", "data").await;
             sees(sim, &open(sim, node(1, 0)).await, "f", "data").await;
-            sim.world().cut(&[node(0, keeper)], &[node(1, 0)]);
+            sim.world().cut(&[node(0, primary)], &[node(1, 0)]);
             restore(sim, disks);
             sim.sleep(ms(5000)).await;
-            assert_eq!(read(sim, node(0, keeper), "f").await.as_deref(), Some("data"));
+            assert_eq!(read(sim, node(0, primary), "f").await.as_deref(), Some("data"));
         });
     }
 }
@@ -287,9 +287,9 @@ fn later_writes_do_not_keep_a_new_site_waiting_for_data_that_does_not_come() {
     }
 }
 
-/// Of any three reads, one takes the node's last shortcut but one.
+/// Of any three reads, one takes the node's last fast path but one.
 #[test]
-fn a_read_that_an_old_shortcut_began_below_the_floor_takes_a_newer_view() {
+fn a_read_that_an_old_fast_path_began_below_the_floor_takes_a_newer_view() {
     case(&[Shape { shards: 1, ..BRIEF }], async |sim| {
         publish(sim, node(0, 0), "f", "old").await;
         sim.sleep(SOON).await;

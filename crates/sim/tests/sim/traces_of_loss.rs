@@ -4,7 +4,7 @@ use plait_client::{Error, LockKey, LockKind, Path, Span};
 use plait_model::SiteId;
 use plait_model::topology::Lost;
 use plait_protocol::wire::lasting::Lasting;
-use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::peer::{CutterCall, Message};
 use plait_sim::{Crash, Fullness, node};
 
 use crate::restarts::restart_site;
@@ -46,7 +46,7 @@ fn a_wiped_site_lists_what_it_waits_for_and_the_other_has_lost() {
         // Only the answer to its question tells it of the write.
         let untold = sim.world().lose(|from, to, message| match message {
             Message::Lasting(Lasting::Ask(_) | Lasting::Tell(..))
-            | Message::Errand { errand: Errand::Tell(..), .. } => false,
+            | Message::CutterCall { cutter_call: CutterCall::Tell(..), .. } => false,
             _ => from.site == HERE && to.site != HERE,
         });
         publish(sim, node(0, 0), "f", "lost").await;
@@ -112,7 +112,7 @@ fn lost_bytes_are_listed_though_an_unfinished_rename_names_them() {
 }
 
 #[test]
-fn a_keeper_holds_no_log_back_for_records_that_are_declared_lost() {
+fn a_primary_holds_no_log_back_for_records_that_are_declared_lost() {
     for order in [[0, 1, 2], [2, 1, 0]] {
         case(&[THREE, THREE], async move |sim| {
             ship_the_start_of_a_rename(sim).await;
@@ -121,7 +121,7 @@ fn a_keeper_holds_no_log_back_for_records_that_are_declared_lost() {
             dependent.put("effect", "data").await.unwrap();
             sim.sleep(SOON).await;
             sim.world().destroy_site(HERE);
-            // The keeper reads what the log needs from the last holder, which then loses its disk too.
+            // The primary reads what the log needs from the last holder, which then loses its disk too.
             for number in order {
                 restart_with(sim, node(1, number), None);
                 sim.sleep(AGES).await;

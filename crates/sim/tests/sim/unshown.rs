@@ -4,7 +4,7 @@ use plait_client::Error;
 use plait_model::access::{KeyId, Policy, RevocationId};
 use plait_model::{Deps, SiteId};
 use plait_protocol::wire::lasting::Lasting;
-use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::peer::{CutterCall, Message};
 use plait_protocol::wire::round::ToVoter;
 use plait_sim::{Crash, node, users};
 
@@ -184,7 +184,9 @@ fn a_flush_outlasts_its_site_its_users_revocation_and_a_power_cut_where_it_was_c
 async fn derive_at_a_site_that_is_then_lost(sim: &Sim, moves: bool, gathers: bool) {
     // The sites exchange data, but no word of revocations or of what is published.
     sim.world().lose(|from, to, message| match message {
-        Message::Errand { errand: Errand::Digest(digest), .. } => from.site == HERE && digest.is_published,
+        Message::CutterCall { cutter_call: CutterCall::Digest(digest), .. } => {
+            from.site == HERE && digest.is_published
+        }
         Message::Lasting(_) | Message::Access(_) => from.site != to.site,
         _ => false,
     });

@@ -244,11 +244,13 @@ fn a_busy_writer_of_small_files_shares_the_lane_only_on_a_link_that_carries_it()
 }
 
 #[test]
-fn one_late_node_rations_no_other() {
+fn one_late_node_bandwidth_shares_no_other() {
     case(&[Shape::of(8), THREE], async |sim| {
         (0..3).for_each(|to| sim.world().crawl(node(0, 1), node(1, to), Channel::Prompt, ms(2000)));
         sim.world().lose(|_, _, message| {
-            assert!(!matches!(message, Message::ToVoter(ToVoter::Poll(poll)) if !poll.rations.is_empty()));
+            assert!(
+                !matches!(message, Message::ToVoter(ToVoter::Poll(poll)) if !poll.bandwidth_shares.is_empty())
+            );
             false
         });
         join_all((0..8).map(|number| stream(sim, node(0, number), 1000, ms(100), ms(3000)))).await;

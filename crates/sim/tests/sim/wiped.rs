@@ -111,7 +111,7 @@ fn a_session_that_read_what_is_gone_ends_rather_than_go_backward() {
 }
 
 #[test]
-fn a_site_with_old_disks_hears_the_bar_before_it_takes_a_rename() {
+fn a_site_with_old_disks_hears_the_prepared_floor_before_it_takes_a_rename() {
     case(&[BRIEF, BRIEF], async |sim| {
         publish(sim, node(0, 0), "f", "v1").await;
         sim.sleep(ms(500)).await;

@@ -13,13 +13,13 @@ use crate::register::{Stored, parse, split_record};
 
 #[derive(Clone, Serialize, Deserialize)]
 struct FirstPledge {
-    bar: Arc<Cut>,
+    prepared_floor: Arc<Cut>,
     retained: Arc<Retained>,
 }
 
 impl HasCuts for FirstPledge {
     fn each_cut(&mut self, visit: &mut Visit<'_>) {
-        self.bar.each_cut(visit);
+        self.prepared_floor.each_cut(visit);
         self.retained.each_cut(visit)
     }
 }
@@ -36,7 +36,7 @@ struct SecondPledged {
 impl HasCuts for SecondPledged {
     fn each_cut(&mut self, visit: &mut Visit<'_>) {
         self.pledge.each_cut(visit);
-        self.evidence.iter_mut().for_each(|(_, bar, _)| bar.each_cut(visit))
+        self.evidence.iter_mut().for_each(|(_, prepared_floor, _)| prepared_floor.each_cut(visit))
     }
 }
 
@@ -68,9 +68,9 @@ pub fn read(slot: &[u8]) -> Option<(u64, Pledged)> {
         let second = parse::<SecondPledged>(slot).map(|(sequence, it)| (sequence, it.pledge));
         second.or_else(|| codec::unwrap(1, split_record(slot)?.0, "slot").ok())
     };
-    let ((sequence, FirstPledge { bar, retained }), intact) =
+    let ((sequence, FirstPledge { prepared_floor, retained }), intact) =
         third.or_else(|| Some((earlier()?, Intact::default())))?;
     // Nothing was kept below the floor.
     let history = History::back_to(retained.floor.time).into();
-    Some((sequence, Pledged { pledge: Pledge { bar, retained, history }, intact }))
+    Some((sequence, Pledged { pledge: Pledge { prepared_floor, retained, history }, intact }))
 }

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use plait_model::batch::{HEADER, Header, Outline};
 use plait_model::codec::{self, Damaged, checksum};
-use plait_model::thinned::Remains;
+use plait_model::compacted::Remains;
 use plait_model::{LaneId, Offset, Ranges};
 use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};

@@ -8,8 +8,8 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Instant;
 
 use plait_model::batch::Outline;
+use plait_model::compacted::Remains;
 use plait_model::disk::{JobId, Outcome, Unnamed};
-use plait_model::thinned::Remains;
 use plait_model::{Offset, Ranges};
 
 use super::file::Writer;

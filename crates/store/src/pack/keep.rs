@@ -1,4 +1,4 @@
-//! Adds packs to a lane and takes them away. Thinned batches from other holders are stored here.
+//! Adds packs to a lane and takes them away. Compacted batches from other holders are stored here.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{fs, io, ops::Range, path::Path};
@@ -58,13 +58,13 @@ pub fn discard(disk: &Disk, lane: &Lane, picked: impl Fn(&Pack) -> bool) {
     }
 }
 
-/// Stores batches of one lane, of which some are thinned.
+/// Stores batches of one lane, of which some are compacted.
 pub fn submit(disk: &Arc<Disk>, mut batches: Vec<Batch>) {
     let lane = disk.lane_or_new(batches[0].header.lane);
-    if lane.thinned.add(|waiting| waiting.append(&mut batches)) {
+    if lane.compacted.add(|waiting| waiting.append(&mut batches)) {
         let shared = disk.clone();
         disk.writers.run(move || {
-            while let Some(batches) = lane.thinned.take() {
+            while let Some(batches) = lane.compacted.take() {
                 let report = |range| shared.report_durable(Outcome::Synced { lane: lane.id, range });
                 if !commit(&shared, &lane, batches, report) {
                     (shared.report)(Outcome::NoRoom { lane: lane.id });

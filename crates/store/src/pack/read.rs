@@ -86,7 +86,7 @@ pub fn batches(disk: &Arc<Disk>, lane: LaneId, range: &Range<Offset>, budget: us
             batches[at].1 = batches[at].1.with(&more);
         }
     }
-    Some(batches.iter().map(|(outline, kept)| Batch::thinned(outline, kept)).collect())
+    Some(batches.iter().map(|(outline, kept)| Batch::compacted(outline, kept)).collect())
 }
 
 /// Those of a frame's batches that lie in `range` from its start, as far as the budget goes. `describe`

@@ -121,18 +121,18 @@ fn data_is_freed_in_the_sample_directory() {
 #[test]
 fn the_sample_pack_is_read() {
     let sample = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pack-1"));
-    let (dir, mut thinned) = (tempdir().unwrap(), batches());
-    thinned[1] = Batch::thinned(&thinned[1].outline(), &Default::default());
+    let (dir, mut compacted) = (tempdir().unwrap(), batches());
+    compacted[1] = Batch::compacted(&compacted[1].outline(), &Default::default());
     let mut rig = Rig::open(dir.path(), options(200));
     if std::env::var_os("PLAIT_RECORD_PACK").is_some() {
-        rig.write(&thinned);
+        rig.write(&compacted);
         copy(&dir.path().join("lanes"), sample);
     }
     drop(rig);
     copy(sample, &dir.path().join("lanes"));
     let contents = |batch: &Batch| (batch.header.data(), batch.outline().index, batch.remains().bytes);
-    let found = Rig::open(dir.path(), options(200)).ship(0..spans(&thinned).end());
-    assert!(found.iter().map(contents).eq(thinned.iter().map(contents)));
+    let found = Rig::open(dir.path(), options(200)).ship(0..spans(&compacted).end());
+    assert!(found.iter().map(contents).eq(compacted.iter().map(contents)));
 }
 
 /// A topology slot of version 2. `PLAIT_RECORD_TOPOLOGY` records it anew.
@@ -189,7 +189,7 @@ fn the_sample_pledges_are_read() {
     let retained = Retained { floor: cut(2, 2).into(), horizon: cut(4, 2).into(), kept: kept.into() };
     let history = History::back_to(retained.floor.time).into();
     let (dir, pledge) =
-        (tempdir().unwrap(), Pledge { bar: cut(3, 2).into(), retained: retained.into(), history });
+        (tempdir().unwrap(), Pledge { prepared_floor: cut(3, 2).into(), retained: retained.into(), history });
     let first = Pledged { pledge, ..Pledged::default() };
     let [checked, gone] = [0..900, 50..70].map(|range| [(LANE, range)].into_iter().collect());
     let third = Pledged { intact: Intact { horizon: cut(4, 1).into(), checked, gone }, ..first.clone() };

@@ -146,12 +146,13 @@ fn blocks_that_are_named_again_are_found_lacking_and_stay_once_they_are_refilled
     let dead = freed.without(&named_again);
     assert_eq!(check(&mut rig, (end, &dead), Vec::new(), false), named_again);
 
-    let refill = |it: &Batch| Batch::thinned(&it.outline(), &it.remains().without(&named_again.gaps(0..end)));
+    let refill =
+        |it: &Batch| Batch::compacted(&it.outline(), &it.remains().without(&named_again.gaps(0..end)));
     let refills = batches.iter().map(refill).filter(|it| !it.remains().ranges.is_empty()).collect();
     assert_eq!(check(&mut rig, (end, &dead), refills, false), Ranges::default());
     drop(rig);
     let mut rig = Rig::open(dir.path(), options(SEGMENT));
-    assert_eq!(rig.recovered.thinned.of(LANE), &spans(&batches));
+    assert_eq!(rig.recovered.compacted.of(LANE), &spans(&batches));
     rig.check(&batches, &dead);
     let shipped: Ranges =
         rig.ship(0..end).iter().flat_map(|it| Vec::from_iter(it.remains().ranges.iter())).collect();
@@ -206,7 +207,7 @@ fn much_is_not_copied_for_a_little_and_young_data_waits() {
 }
 
 #[test]
-fn thinned_batches_are_shipped_to_another_disk() {
+fn compacted_batches_are_shipped_to_another_disk() {
     let (dirs, batches) = ([tempdir().unwrap(), tempdir().unwrap()], small_files(100));
     let [mut from, mut to] = dirs.each_ref().map(|dir| Rig::open(dir.path(), options(64 * SEGMENT)));
     let (freed, end) = (at_random(&batches, 0.7), spans(&batches).end());

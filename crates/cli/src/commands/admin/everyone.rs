@@ -68,7 +68,7 @@ impl Everyone {
         Ok(futures::stream::iter(nodes).map(ask).buffered(AT_ONCE).collect().await)
     }
 
-    /// Does `act` at every node. One at each site then canvasses the rest, which may be behind gateways or missing from
+    /// Does `act` at every node. One at each site then syncs it with the rest, which may be behind gateways or missing from
     /// a stale directory. Also gives the nodes that canvassed.
     pub async fn reach(
         &self,
@@ -82,8 +82,9 @@ impl Everyone {
         let reached: BTreeSet<_> = answers.iter().filter(|(_, it)| it.is_ok()).map(|(&it, _)| it).collect();
         let mut relays = Vec::from_iter(reached.iter().copied());
         relays.dedup_by_key(|node| node.site);
-        let canvasses = self.ask(&relays, PATIENCE, async |node| node.canvass(reached.clone()).await).await?;
-        for (relay, keys) in canvasses {
+        let policy_syncs =
+            self.ask(&relays, PATIENCE, async |node| node.policy_sync(reached.clone()).await).await?;
+        for (relay, keys) in policy_syncs {
             // Without its word, the directory may not list every node.
             let keys = keys.map_err(|error| answers.insert(relay, Err(error))).unwrap_or_default();
             for (node, key) in keys {

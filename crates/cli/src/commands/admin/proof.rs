@@ -14,7 +14,7 @@ use super::zone::Zone;
 
 /// How long copies that are on their way may take.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// How long a node may take to check its thinned copies, as it does after each declared loss.
+/// How long a node may take to check its compacted copies, as it does after each declared loss.
 const CHECKING: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(200);
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow};
 use futures::future::try_join_all;
 use plait_client::Session;
 use plait_model::access::Policy;
-use plait_model::status::{Status, Testimony};
+use plait_model::status::{Status, WitnessState};
 use plait_model::topology::{Site, ZoneId};
 use plait_model::{NodeId, Topology};
 use plait_net::deploy::Deployment;
@@ -114,9 +114,9 @@ async fn vouch_in(
 /// The absent nodes that the site needs even if all others' disks are current.
 fn awaited(topology: &Topology, site: &Site, status: &Status) -> Vec<NodeId> {
     let up: BTreeSet<_> = status.nodes.iter().filter(|node| node.up).map(|node| &node.name).collect();
-    site.hiding(
-        |node| if up.contains(&topology.node_name(node)) { Testimony::Witness } else { Testimony::Silent },
-    )
+    site.hiding(|node| {
+        if up.contains(&topology.node_name(node)) { WitnessState::Witness } else { WitnessState::Silent }
+    })
 }
 
 pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Confirm) -> Result<()> {

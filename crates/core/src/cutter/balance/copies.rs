@@ -15,14 +15,14 @@ fn duties(cx: &Context) -> BTreeMap<NodeId, Vec<(Duty, Option<NodeId>)>> {
     let mut duties = BTreeMap::<_, Vec<_>>::new();
     for author in cx.topology().member_ids() {
         let local = author.site == cx.me().site;
-        let Some(keeper) = (if local { Some(author) } else { cx.keeper_for(author) }) else { continue };
+        let Some(primary) = (if local { Some(author) } else { cx.primary_for(author) }) else { continue };
         let doubled = local || cx.site().remote_copies > 1;
-        let partner = cx.best_partner(author, keeper).filter(|_| doubled);
+        let partner = cx.best_partner(author, primary).filter(|_| doubled);
         if !local {
-            duties.entry(keeper).or_default().push((Duty { author, second: false }, partner));
+            duties.entry(primary).or_default().push((Duty { author, second: false }, partner));
         }
         if let Some(partner) = partner {
-            duties.entry(partner).or_default().push((Duty { author, second: true }, Some(keeper)));
+            duties.entry(partner).or_default().push((Duty { author, second: true }, Some(primary)));
         }
     }
     for held in duties.values_mut() {

@@ -35,10 +35,10 @@ const MOVES: (f64, Duration) = (3.0, ms(600_000));
 const RELAPSE: Duration = ms(30_000);
 /// That is forgotten once it has kept them for this long.
 const RELAPSES_LAST: Duration = ms(120_000);
-/// A node that lags is shunned for this long at least, so that those who take its writers know to send them back.
+/// A node that lags is avoided for this long at least, so that those who take its writers know to send them back.
 const LAGGARDS_REST: Duration = ms(2000);
-/// That stops once one node in this many is shunned.
-const SHUNNED_ONE_IN: usize = 4;
+/// That stops once one node in this many is avoided.
+const AVOIDED_ONE_IN: usize = 4;
 
 /// How long trouble must last to count as lasting. By then a node has shed its usual five copies.
 fn patience(cx: &Context) -> Duration {
@@ -59,15 +59,15 @@ impl Spells {
     }
 }
 
-/// Until when a node is shunned, and how long it stays so after its trouble.
-struct Shunning {
+/// Until when a node is avoided, and how long it stays so after its trouble.
+struct Avoidance {
     until: Now,
     hold: Duration,
 }
 
 #[derive(Default)]
 pub struct Balancer {
-    shunned: BTreeMap<NodeId, Shunning>,
+    avoided: BTreeMap<NodeId, Avoidance>,
     steps: Every,
     replicas: Replicas,
     slow: Spells,
@@ -109,26 +109,26 @@ impl Balancer {
     }
 
     fn shun(&mut self, cx: &Context, roster: &mut Roster) {
-        let is_listed = |&node: &NodeId| roster.listing(node).is_some_and(|listing| listing.shunned);
+        let is_listed = |&node: &NodeId| roster.listing(node).is_some_and(|listing| listing.avoided);
         let listed: BTreeSet<_> = cx.members().filter(is_listed).collect();
-        let room = cx.members().count().div_ceil(SHUNNED_ONE_IN).saturating_sub(listed.len());
+        let room = cx.members().count().div_ceil(AVOIDED_ONE_IN).saturating_sub(listed.len());
         let (mut laggards, new): (Vec<_>, _) =
             self.laggards.find(cx, roster).into_iter().partition(is_listed);
         laggards.extend(new.into_iter().take(room));
         for node in cx.members() {
-            let (lags, was_shunned) = (laggards.contains(&node), listed.contains(&node));
+            let (lags, was_avoided) = (laggards.contains(&node), listed.contains(&node));
             let is_in_trouble = self.slow.has_lasted(cx.now(), node, patience(cx))
                 || self.swamped.has_lasted(cx.now(), node, RECOVERY);
             if lags || is_in_trouble {
-                let more = if was_shunned { Duration::ZERO } else { RELAPSE };
-                let hold = self.shunned.get(&node).map_or(Duration::ZERO, |last| last.hold + more);
+                let more = if was_avoided { Duration::ZERO } else { RELAPSE };
+                let hold = self.avoided.get(&node).map_or(Duration::ZERO, |last| last.hold + more);
                 let until = cx.now() + if lags { hold.max(LAGGARDS_REST) } else { hold };
-                self.shunned.insert(node, Shunning { until, hold });
+                self.avoided.insert(node, Avoidance { until, hold });
             }
-            if self.shunned.get(&node).is_some_and(|it| cx.now() <= it.until) != was_shunned {
-                roster.set_shunned(node, !was_shunned);
+            if self.avoided.get(&node).is_some_and(|it| cx.now() <= it.until) != was_avoided {
+                roster.set_avoided(node, !was_avoided);
             }
         }
-        self.shunned.retain(|_, it| cx.now() < it.until + RELAPSES_LAST);
+        self.avoided.retain(|_, it| cx.now() < it.until + RELAPSES_LAST);
     }
 }

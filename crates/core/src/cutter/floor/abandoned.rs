@@ -12,7 +12,7 @@ use plait_protocol::wire::round::NeedKind;
 
 use super::scene::Scene;
 
-/// In the order of [`Retained::abandoned`]. Those of `before` stay so while no keeper knows better.
+/// In the order of [`Retained::abandoned`]. Those of `before` stay so while no primary knows better.
 pub fn find(scene: &Scene, floor: &Cut, before: &Retained) -> Vec<(LaneId, LogId, Offset)> {
     let mut found: BTreeMap<_, _> = before.abandoned().map(|(lane, log, from)| ((lane, log), from)).collect();
     let offers = scene.roster.reports().flat_map(|(_, report)| &report.offers);

@@ -1,9 +1,9 @@
 //! The cutter's part in raising the floor. [`crate::floor`] has the steps.
 
 mod abandoned;
-mod archivist;
 mod catalog;
-mod reviser;
+mod history_limiter;
+mod revision_maker;
 mod scene;
 mod site;
 mod surveyor;

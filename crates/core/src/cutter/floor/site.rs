@@ -1,4 +1,4 @@
-//! Surveys the nodes of the cutter's site, for the site's wish and promise.
+//! Surveys the nodes of the cutter's site, for the site's proposed floor and promise.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,10 +24,10 @@ struct Surveying {
 }
 
 impl Surveying {
-    fn wish(&self) -> Arc<Cut> {
-        let mut wish = self.survey.goal.clone();
-        self.shorts.values().for_each(|(cut, _)| Arc::make_mut(&mut wish).meet(cut));
-        wish
+    fn proposed_floor(&self) -> Arc<Cut> {
+        let mut proposed_floor = self.survey.goal.clone();
+        self.shorts.values().for_each(|(cut, _)| Arc::make_mut(&mut proposed_floor).meet(cut));
+        proposed_floor
     }
 
     fn processes(&self) -> Processes {
@@ -64,7 +64,7 @@ impl Tally {
     /// Whether the cut has all that they held of the `awaited` lanes, and still hold.
     fn is_taken_in(&mut self, scene: &Scene, awaited: impl Fn(LaneId, Offset) -> bool) -> bool {
         let has_reported =
-            |node| scene.roster.attendees.get(node).is_some_and(|it| it.has_reported_after(self.round));
+            |node| scene.roster.participants.get(node).is_some_and(|it| it.has_reported_after(self.round));
         if !self.processes.keys().all(has_reported) {
             return false;
         }
@@ -79,7 +79,7 @@ impl Tally {
 
 /// A promise that waits for the site's cut to take in the lanes whose authors have not spoken for them.
 struct Draft {
-    bar: Arc<Cut>,
+    prepared_floor: Arc<Cut>,
     /// Of the other lanes.
     ends: Cut,
     spared: Arc<Cut>,
@@ -96,7 +96,7 @@ struct Counting {
 /// It holds for one topology.
 #[derive(Default)]
 pub struct SiteSurvey {
-    pub wish: Option<Arc<Cut>>,
+    pub proposed_floor: Option<Arc<Cut>>,
     pub promise: Option<(Promise, Arc<Processes>)>,
     open: Option<Surveying>,
     last: Option<Surveying>,
@@ -110,7 +110,7 @@ pub struct SiteSurvey {
 
 impl SiteSurvey {
     pub fn consented(&mut self, cx: &mut Context, from: NodeId, mut consent: Consent) {
-        cx.raise_bar(consent.bar.take());
+        cx.raise_prepared_floor(consent.prepared_floor.take());
         let is_for = |open: &&mut Surveying| open.survey.id == consent.id;
         if let Some(open) = self.open.as_mut().filter(is_for)
             && consent.topology == cx.topology_stamp()
@@ -120,9 +120,9 @@ impl SiteSurvey {
         }
     }
 
-    /// A bar that the site's nodes have stored.
-    pub fn stored_bar(&self) -> Arc<Cut> {
-        self.last.as_ref().map(|last| last.survey.bar.clone()).unwrap_or_default()
+    /// A prepared floor that the site's nodes have stored.
+    pub fn stored_prepared_floor(&self) -> Arc<Cut> {
+        self.last.as_ref().map(|last| last.survey.prepared_floor.clone()).unwrap_or_default()
     }
 
     /// The survey for whose count it needs the other sites' cuts.
@@ -150,11 +150,14 @@ impl SiteSurvey {
         if let Some(counted) = self.counting.as_mut().and_then(|it| it.finish(cx, scene, accounts)) {
             (self.counted, self.counting) = (Some(counted), None);
         }
-        let is_stored_elsewhere =
-            |bar| cx.other_sites().all(|site| accounts.get(&site.id).is_some_and(|it| it.bar.covers(bar)));
+        let is_stored_elsewhere = |prepared_floor| {
+            cx.other_sites()
+                .all(|site| accounts.get(&site.id).is_some_and(|it| it.prepared_floor.covers(prepared_floor)))
+        };
         self.has_gap =
             self.draft.is_some() && status::has_gap(cx, scene.roster, &scene.written(cx.members()));
-        let is_ready = !self.has_gap && self.draft.as_ref().is_some_and(|it| is_stored_elsewhere(&it.bar));
+        let is_ready =
+            !self.has_gap && self.draft.as_ref().is_some_and(|it| is_stored_elsewhere(&it.prepared_floor));
         let draft = self.draft.as_mut().filter(|_| is_ready);
         if let Some(promise) = draft.and_then(|draft| draft.finish(cx, scene)) {
             (self.promise, self.draft) = (Some(promise), None);
@@ -187,7 +190,7 @@ impl SiteSurvey {
             id: cx.next_id(),
             goal: cx.floor().goal(cx.now()).cloned().unwrap_or_default(),
             retention: cx.floor().retention,
-            bar: cx.floor().pledge.bar.clone(),
+            prepared_floor: cx.floor().pledge.prepared_floor.clone(),
             counted: self.counted.clone(),
         });
         let (consents, shorts) = Default::default();
@@ -197,12 +200,14 @@ impl SiteSurvey {
 
     fn conclude(&mut self, cx: &Context, scene: &Scene, done: Surveying) {
         // One survey misses a lease that moves to a node which has answered it already.
-        self.wish = self.last.as_ref().map(Surveying::wish);
-        self.wish.iter_mut().for_each(|wish| Arc::make_mut(wish).meet(&done.wish()));
+        self.proposed_floor = self.last.as_ref().map(Surveying::proposed_floor);
+        self.proposed_floor
+            .iter_mut()
+            .for_each(|proposed_floor| Arc::make_mut(proposed_floor).meet(&done.proposed_floor()));
         let processes = done.processes();
         let silent: BTreeSet<_> = done.silent(cx).collect();
         let spared = done.spared(&silent);
-        // Each had the last survey's bar on disk before any gave this consent, so one that restarts will hear of it.
+        // Each had the last survey's prepared floor on disk before any gave this consent, so one that restarts will hear of it.
         match self.last.as_ref().filter(|last| last.processes() == processes) {
             None => (self.draft, self.counting) = (None, None),
             Some(last) if self.draft.is_none() && (spared.is_some() || silent.is_empty()) => {
@@ -212,7 +217,7 @@ impl SiteSurvey {
                     ..Cut::default()
                 };
                 self.draft = Some(Draft {
-                    bar: last.survey.bar.clone(),
+                    prepared_floor: last.survey.prepared_floor.clone(),
                     ends,
                     spared: spared.clone().unwrap_or_default(),
                     tally: Tally::new(processes.clone(), scene),
@@ -227,7 +232,7 @@ impl SiteSurvey {
         self.last = Some(done);
     }
 
-    /// What keeps the site's wish from its goal, its survey from ending, or old data from being freed.
+    /// What keeps the site's proposed floor from its goal, its survey from ending, or old data from being freed.
     pub fn holds(&self, cx: &Context) -> Vec<FloorHold> {
         let overdue =
             |open: &&Surveying| cx.now() > open.since + cx.survey_period() * 2 + cx.pace().suspicion * 2;
@@ -288,9 +293,10 @@ impl Draft {
             ends.lanes.insert(lane, LaneCut::at(cut.upto));
         }
         ends.lanes.retain(|_, end| end.upto > 0);
-        let (bar, spared) = (self.bar.clone(), self.spared.clone());
-        let promise =
-            || (Promise { bar, ends: Arc::new(ends.clone()), spared }, self.tally.processes.clone());
+        let (prepared_floor, spared) = (self.prepared_floor.clone(), self.spared.clone());
+        let promise = || {
+            (Promise { prepared_floor, ends: Arc::new(ends.clone()), spared }, self.tally.processes.clone())
+        };
         scene.cut.reaches(&ends).then(promise)
     }
 }

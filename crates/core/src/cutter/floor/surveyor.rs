@@ -1,4 +1,4 @@
-//! The cutter's part: it raises the bar on all sites' wishes, and the floor on all their promises.
+//! The cutter's part: it raises the prepared floor on all sites' proposed floors, and the floor on all their promises.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,10 +9,10 @@ use plait_model::{Cut, NodeId, Retained, SiteId};
 use plait_protocol::Now;
 use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::floor::{Account, Consent, Permit, Processes, Revision};
-use plait_protocol::wire::peer::Errand;
+use plait_protocol::wire::peer::CutterCall;
 use plait_protocol::wire::round::ToVoter;
 
-use super::reviser::Reviser;
+use super::revision_maker::RevisionMaker;
 use super::scene::Scene;
 use super::site::SiteSurvey;
 use crate::cutter::checks::Checks;
@@ -34,10 +34,10 @@ pub struct Surveyor {
     accounts: BTreeMap<SiteId, Account>,
     sent: (Account, Now),
     agreement: Option<Agreement>,
-    reviser: Reviser,
+    revision_maker: RevisionMaker,
     stepping: Every,
-    /// The checksum of the bar at the last tick.
-    bar: u32,
+    /// The checksum of the prepared floor at the last tick.
+    prepared_floor: u32,
 }
 
 fn meet_of<'a>(cuts: impl IntoIterator<Item = Option<&'a Arc<Cut>>>) -> Option<Arc<Cut>> {
@@ -48,69 +48,83 @@ fn meet_of<'a>(cuts: impl IntoIterator<Item = Option<&'a Arc<Cut>>>) -> Option<A
 
 impl Surveyor {
     pub fn new(cx: &Context) -> Self {
-        let (topology, site, accounts, sent, agreement, stepping, bar) = Default::default();
-        Self { topology, site, accounts, sent, agreement, reviser: Reviser::new(cx), stepping, bar }
+        let (topology, site, accounts, sent, agreement, stepping, prepared_floor) = Default::default();
+        Self {
+            topology,
+            site,
+            accounts,
+            sent,
+            agreement,
+            revision_maker: RevisionMaker::new(cx),
+            stepping,
+            prepared_floor,
+        }
     }
 
     pub fn consented(&mut self, cx: &mut Context, from: NodeId, mut consent: Consent) {
-        self.reviser.archivist.wished(cx, from, std::mem::take(&mut consent.history));
+        self.revision_maker.history_limiter.wished(cx, from, std::mem::take(&mut consent.history));
         self.site.consented(cx, from, consent);
     }
 
     pub fn account(&mut self, cx: &mut Context, from: SiteId, account: Account) {
-        cx.raise_bar(Some(account.bar.clone()));
-        self.reviser.note_heard(&account.floor);
+        cx.raise_prepared_floor(Some(account.prepared_floor.clone()));
+        self.revision_maker.note_heard(&account.floor);
         self.accounts.insert(from, account);
     }
 
     /// A node of the site has this floor.
     pub fn note_floor(&mut self, floor: &Cut) {
-        self.reviser.note_own(floor);
+        self.revision_maker.note_own(floor);
     }
 
     /// The join of all floors that the cutter has heard of.
     pub fn floor(&self) -> &Arc<Cut> {
-        &self.reviser.heard
+        &self.revision_maker.heard
     }
 
-    /// The last bar that the site has promised.
+    /// The last prepared floor that the site has promised.
     pub fn promised(&self) -> Option<&Cut> {
-        self.site.promise.as_ref().map(|(promise, _)| &*promise.bar)
+        self.site.promise.as_ref().map(|(promise, _)| &*promise.prepared_floor)
     }
 
     pub fn revision(&self) -> Option<&Arc<Revision>> {
-        self.reviser.current.as_ref()
+        self.revision_maker.current.as_ref()
     }
 
     /// What is due now, for all nodes.
     pub fn tick(&mut self, cx: &mut Context, scene: &Scene, checks: &mut Checks) -> Vec<ToVoter> {
-        // Until the nodes hear of a bar beyond their cut, they give views that are about to expire.
-        if std::mem::replace(&mut self.bar, cx.floor().bar_checksum) != self.bar
-            && !scene.cut.covers(&cx.floor().pledge.bar)
+        // Until the nodes hear of a prepared floor beyond their cut, they give views that are about to expire.
+        if std::mem::replace(&mut self.prepared_floor, cx.floor().prepared_floor_checksum)
+            != self.prepared_floor
+            && !scene.cut.covers(&cx.floor().pledge.prepared_floor)
         {
             self.site.hurry();
             self.stepping = Every::default();
         }
         let is_due = self.stepping.due(cx.now(), cx.survey_period() / 8);
         let survey = is_due.then(|| self.survey(cx, scene)).flatten();
-        if !self.reviser.is_busy() {
+        if !self.revision_maker.is_busy() {
             match self.agreement.take_if(|it| is_due && it.is_everywhere(cx, scene)) {
-                Some(it) if self.reviser.would_take(&it.floor, &it.permit) => {
-                    self.reviser.begin(cx, scene, it.floor, it.permit)
+                Some(it) if self.revision_maker.would_take(&it.floor, &it.permit) => {
+                    self.revision_maker.begin(cx, scene, it.floor, it.permit)
                 }
-                _ if is_due || checks.are_awaited(cx.now()) => {
-                    self.reviser.check(cx, scene, checks, self.site.promise.as_ref().map(|(it, _)| &*it.bar))
-                }
+                _ if is_due || checks.are_awaited(cx.now()) => self.revision_maker.check(
+                    cx,
+                    scene,
+                    checks,
+                    self.site.promise.as_ref().map(|(it, _)| &*it.prepared_floor),
+                ),
                 _ => {}
             }
         }
-        let revision = self.reviser.advance(cx, scene.round.term, checks).map(|(mut revision, change)| {
-            // The snapshots can be many, and the nodes have those of the last revision.
-            let kept = Some(kept_checksum(&revision.retained));
-            let retained = Retained { kept: change.into(), ..Retained::clone(&revision.retained) };
-            Arc::make_mut(&mut revision).retained = retained.into();
-            ToVoter::Revise { revision, kept }
-        });
+        let revision =
+            self.revision_maker.advance(cx, scene.round.term, checks).map(|(mut revision, change)| {
+                // The snapshots can be many, and the nodes have those of the last revision.
+                let kept = Some(kept_checksum(&revision.retained));
+                let retained = Retained { kept: change.into(), ..Retained::clone(&revision.retained) };
+                Arc::make_mut(&mut revision).retained = retained.into();
+                ToVoter::Revise { revision, kept }
+            });
         let awaited = survey.as_ref().and_then(|_| self.awaited_ends(cx, scene)).map(ToVoter::Await);
         survey.into_iter().chain(revision).chain(awaited).collect()
     }
@@ -125,15 +139,15 @@ impl Surveyor {
         if self.topology != cx.topology_stamp() {
             (self.site, self.accounts, self.agreement) = Default::default();
             self.topology = cx.topology_stamp();
-            self.reviser.drop_draft();
+            self.revision_maker.drop_draft();
         }
         let survey = self.site.advance(cx, scene, &self.accounts);
         let answer = |id| (id, self.sent.0.answers.get(&id).unwrap_or(scene.base).clone());
         let own = Account {
             topology: self.topology,
-            bar: self.site.stored_bar(),
+            prepared_floor: self.site.stored_prepared_floor(),
             floor: cx.floor().pledge.retained.floor.clone(),
-            wish: self.site.wish.clone(),
+            proposed_floor: self.site.proposed_floor.clone(),
             promise: self.site.promise.as_ref().map(|(promise, _)| promise.clone()),
             holds: self.site.holds(cx),
             asks: self.site.asks(),
@@ -142,10 +156,10 @@ impl Surveyor {
         let others = cx.other_sites().map(|site| self.accounts.get(&site.id));
         let current = others.map(|account| account.filter(|account| account.topology == self.topology));
         if let Some(all) = current.chain([Some(&own)]).collect::<Option<Vec<_>>>() {
-            cx.raise_bar(meet_of(all.iter().map(|account| account.wish.as_ref())));
+            cx.raise_prepared_floor(meet_of(all.iter().map(|account| account.proposed_floor.as_ref())));
             let new = self.site.promise.as_ref().and_then(|(_, processes)| Agreement::of(&all, processes));
             // Ends that a site no longer asks for may have been lost with its disks.
-            if let Some(new) = new.filter(|new| self.reviser.would_take(&new.floor, &new.permit))
+            if let Some(new) = new.filter(|new| self.revision_maker.would_take(&new.floor, &new.permit))
                 && self.agreement.as_ref().is_none_or(|old| !new.ends.reaches(&old.ends))
             {
                 self.agreement = Some(new);
@@ -160,7 +174,7 @@ impl Surveyor {
         if cx.now() >= self.sent.1 + gap {
             for to in cx.ways_abroad() {
                 let contact = cx.directory().contacts().get(&to.site).copied();
-                cx.send_abroad(to, contact, Errand::Floor(Box::new(own.clone())));
+                cx.send_abroad(to, contact, CutterCall::Floor(Box::new(own.clone())));
             }
             self.sent = (own, cx.now());
         }
@@ -182,7 +196,7 @@ impl Surveyor {
         if goal.is_none() {
             held_by.push(FloorHold { by: cx.topology().node_name(cx.me()), cause: HoldCause::Starting });
         }
-        if self.reviser.is_stuck() {
+        if self.revision_maker.is_stuck() {
             held_by.push(hold(cx.site(), HoldCause::NoIndex));
         }
         let (retained, nothing) = (&cx.floor().pledge.retained, Arc::default());
@@ -191,8 +205,8 @@ impl Surveyor {
             in_window_bytes: status::lead(scene.cut, goal.unwrap_or(&nothing)),
             overdue_bytes: status::lead(goal.unwrap_or(&nothing), &retained.floor),
             held_by,
-            unreached: !scene.cut.covers(&cx.floor().pledge.bar),
-            ..self.reviser.archivist.describe(cx)
+            unreached: !scene.cut.covers(&cx.floor().pledge.prepared_floor),
+            ..self.revision_maker.history_limiter.describe(cx)
         }
     }
 }
@@ -201,7 +215,7 @@ impl Agreement {
     /// `None` unless all have promised.
     fn of(accounts: &[&Account], processes: &Processes) -> Option<Self> {
         let promises = || accounts.iter().map(|account| account.promise.as_ref());
-        let floor = meet_of(promises().map(|promise| promise.map(|promise| &promise.bar)))?;
+        let floor = meet_of(promises().map(|promise| promise.map(|promise| &promise.prepared_floor)))?;
         let (mut ends, mut spared) = (Cut::default(), Cut::default());
         for promise in promises().flatten() {
             ends.join(&promise.ends);

@@ -1,6 +1,6 @@
 //! Calls that a cutter or all of a site's nodes must answer, most of them an operator's.
 
-pub mod errands;
+pub mod cutter_calls;
+pub mod inventories;
 pub mod proxies;
-pub mod stocktaking;
 pub mod survey;

@@ -12,8 +12,8 @@ use plait_model::{NodeId, SiteId};
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::client::Value;
 use plait_protocol::wire::peer::{Message, RequestId};
+use plait_protocol::wire::read_barrier::ReadBarrier;
 use plait_protocol::wire::round::Ticket;
-use plait_protocol::wire::roundup::Roundup;
 use plait_protocol::{Error, Now, ms};
 
 use crate::lane::doubt;
@@ -58,22 +58,22 @@ impl Proxies {
         self.sent.extract_if(callers, |_, _| true).for_each(drop);
     }
 
-    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &Roundup) {
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &ReadBarrier) {
         match *message {
-            Roundup::Vouch { id, token, ref policy } => {
+            ReadBarrier::Vouch { id, token, ref policy } => {
                 let new = Taken { token: cx.random(), since: cx.now(), is_given: false, ticket: None };
                 let taken = self.taken.entry((from, id)).or_insert(new);
                 taken.is_given |= token == Some(taken.token);
                 // The node takes this in before its next report.
                 cx.send(cx.me(), Message::Access(Box::new(Notice::Policy(policy.clone()))));
-                cx.send(from, Message::Roundup(Roundup::Vouching { id, token: Some(taken.token) }));
+                cx.send(from, Message::ReadBarrier(ReadBarrier::Vouching { id, token: Some(taken.token) }));
             }
-            Roundup::Vouching { id, token: Some(token) } => {
+            ReadBarrier::Vouching { id, token: Some(token) } => {
                 for sent in self.sent.values_mut().filter(|sent| sent.id == id) {
                     sent.taker.get_or_insert((from, token));
                 }
             }
-            Roundup::Vouching { id, token: None } => {
+            ReadBarrier::Vouching { id, token: None } => {
                 for (caller, _) in self.sent.extract_if(.., |_, sent| sent.id == id) {
                     cx.finish(caller, Ok(Value::Nothing.into()));
                 }
@@ -98,7 +98,7 @@ impl Proxies {
             self.sent.values().for_each(|sent| sent.ask(cx));
             let is_done = |taken: &Taken| taken.ticket.is_some_and(|ticket| voter.is_served(ticket));
             for (&(to, id), _) in self.taken.iter().filter(|(_, taken)| is_done(taken)) {
-                cx.send(to, Message::Roundup(Roundup::Vouching { id, token: None }));
+                cx.send(to, Message::ReadBarrier(ReadBarrier::Vouching { id, token: None }));
             }
         }
         self.taken.values().any(|taken| taken.ticket.is_some_and(|ticket| !voter.is_served(ticket)))
@@ -110,7 +110,10 @@ impl Sent {
         let members: Vec<_> = cx.topology().site(self.site).into_iter().flat_map(Site::member_ids).collect();
         let (taker, token) = self.taker.unzip();
         if let Some(to) = taker.or_else(|| cx.pick(&members)) {
-            cx.send(to, Message::Roundup(Roundup::Vouch { id: self.id, token, policy: cx.policy().clone() }));
+            cx.send(
+                to,
+                Message::ReadBarrier(ReadBarrier::Vouch { id: self.id, token, policy: cx.policy().clone() }),
+            );
         }
     }
 }

@@ -8,8 +8,8 @@ use plait_model::{Cut, NodeId, ShardId, View};
 use plait_protocol::Now;
 use plait_protocol::wire::peer::{CutRef, Message, RequestId, Scope, Unanswered};
 
-use super::hedge::{HEDGE_AFTER, Shunned};
-use crate::lane::keeper::Keepers;
+use super::hedge::{Avoided, HEDGE_AFTER};
+use crate::lane::primary::Primaries;
 use crate::state::context::Context;
 use crate::state::pace::backoff;
 
@@ -64,12 +64,12 @@ impl Question {
         }
     }
 
-    fn send(&mut self, cx: &mut Context, id: RequestId, shunned: &Shunned) {
+    fn send(&mut self, cx: &mut Context, id: RequestId, avoided: &Avoided) {
         let mut replicas = cx.directory().replicas(self.shard).to_vec();
         // Other readers of a shard start with its other replica.
         let spread = |node: NodeId| (node.number ^ cx.me().number) & 1;
         replicas.sort_by_key(|&(node, ready)| {
-            let is_slow = shunned.has(cx.now(), node) || (node != cx.me() && cx.directory().is_slow(node));
+            let is_slow = avoided.has(cx.now(), node) || (node != cx.me() && cx.directory().is_slow(node));
             (Some(node) == self.last_asked, !ready, is_slow, node != cx.me(), spread(node))
         });
         self.retry_at = cx.now() + backoff(HEDGE_AFTER, self.attempts);
@@ -105,7 +105,7 @@ pub struct Answered {
 pub struct Asker {
     unsent: BTreeMap<ShardId, Vec<Question>>,
     sent: BTreeMap<RequestId, Question>,
-    shunned: Shunned,
+    avoided: Avoided,
     /// When a replica last said that it was busy.
     pub put_off_at: Now,
 }
@@ -144,11 +144,11 @@ impl Asker {
         cx.wake_now();
     }
 
-    pub fn send(&mut self, cx: &mut Context, keepers: &mut Keepers) {
+    pub fn send(&mut self, cx: &mut Context, primaries: &mut Primaries) {
         for mut question in self.unsent.values_mut().flat_map(|questions| questions.drain(..)) {
             let id = cx.next_id();
-            keepers.feed_now(cx, question.shard, &question.frame.view.ahead);
-            question.send(cx, id, &self.shunned);
+            primaries.feed_now(cx, question.shard, &question.frame.view.ahead);
+            question.send(cx, id, &self.avoided);
             self.sent.insert(id, question);
         }
     }
@@ -175,10 +175,10 @@ impl Asker {
             Err(Unanswered::UnknownCut) if !question.spell_out => {
                 (question.spell_out, question.last_asked, question.attempts) =
                     (true, None, question.attempts - 1);
-                question.send(cx, id, &self.shunned);
+                question.send(cx, id, &self.avoided);
             }
             _ if question.last_asked == Some(from) && question.attempts == 1 => {
-                question.send(cx, id, &self.shunned)
+                question.send(cx, id, &self.avoided)
             }
             _ => {}
         }
@@ -194,8 +194,8 @@ impl Asker {
             let mut tags = question.tags.iter().chain(question.sharers.iter().map(|(tag, _)| tag));
             let wanted = tags.any(|&(reading, _)| is_wanted(reading));
             if wanted {
-                self.shunned.add(cx.now(), question.last_asked);
-                question.send(cx, id, &self.shunned);
+                self.avoided.add(cx.now(), question.last_asked);
+                question.send(cx, id, &self.avoided);
             }
             wanted
         });

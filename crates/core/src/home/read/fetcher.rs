@@ -9,8 +9,8 @@ use plait_protocol::Now;
 use plait_protocol::wire::peer::{Message, RequestId};
 use rustc_hash::FxHashMap;
 
-use super::afar::{self, Afar};
-use super::hedge::{HEDGE_AFTER, Shunned};
+use super::hedge::{Avoided, HEDGE_AFTER};
+use super::remote_reads::{self, RemoteReads};
 use crate::state::context::Context;
 use crate::state::pace::backoff;
 
@@ -24,7 +24,7 @@ struct Fetch {
     denials: (Option<Block>, BTreeSet<NodeId>),
     requests: Vec<RequestId>,
     /// Those of them that wait for another site, and are not hedged.
-    afar: Vec<RequestId>,
+    remote_reads: Vec<RequestId>,
     rounds: u32,
     retry_at: Now,
 }
@@ -59,8 +59,8 @@ pub struct Fetcher {
     /// By the reading that wants them.
     fetches: BTreeMap<u64, Fetch>,
     requests: FxHashMap<RequestId, (u64, Vec<Block>)>,
-    shunned: Shunned,
-    afar: Afar,
+    avoided: Avoided,
+    remote_reads: RemoteReads,
 }
 
 impl Fetcher {
@@ -71,7 +71,7 @@ impl Fetcher {
             got: Blocks::default(),
             denials: Default::default(),
             requests: Vec::new(),
-            afar: Vec::new(),
+            remote_reads: Vec::new(),
             rounds: 0,
             retry_at: cx.now() + HEDGE_AFTER,
         };
@@ -92,7 +92,7 @@ impl Fetcher {
                 if let [first, second, ..] = sources[..]
                     && *asked == 0
                     && second.site == cx.me().site
-                    && self.shunned.has(cx.now(), first)
+                    && self.avoided.has(cx.now(), first)
                 {
                     *asked = 1;
                 }
@@ -106,24 +106,24 @@ impl Fetcher {
             }
         }
         for (holder, blocks) in by_holder {
-            let is_afar = afar::is_needed(cx, holder, &blocks);
-            for blocks in if is_afar { afar::portions(blocks) } else { vec![blocks] } {
+            let is_remote_reads = remote_reads::is_needed(cx, holder, &blocks);
+            for blocks in if is_remote_reads { remote_reads::portions(blocks) } else { vec![blocks] } {
                 let id = cx.next_id();
                 fetch.requests.push(id);
-                if is_afar {
-                    fetch.afar.push(id);
-                    self.afar.push(id, holder, blocks.clone());
+                if is_remote_reads {
+                    fetch.remote_reads.push(id);
+                    self.remote_reads.push(id, holder, blocks.clone());
                 } else {
                     cx.send(holder, Message::Fetch { id, blocks: blocks.clone(), late: 0 });
                 }
                 self.requests.insert(id, (reading, blocks));
             }
         }
-        self.send_afar(cx);
+        self.send_remote_reads(cx);
     }
 
-    fn send_afar(&mut self, cx: &mut Context) {
-        self.afar.send(cx, |id| self.requests.contains_key(&id));
+    fn send_remote_reads(&mut self, cx: &mut Context) {
+        self.remote_reads.send(cx, |id| self.requests.contains_key(&id));
     }
 
     /// A reading's blocks, once it has them all.
@@ -134,11 +134,11 @@ impl Fetcher {
         id: RequestId,
         stored: Vec<Option<Bytes>>,
     ) -> Option<(u64, Blocks)> {
-        self.afar.answered(cx.now(), id);
-        self.send_afar(cx);
+        self.remote_reads.answered(cx.now(), id);
+        self.send_remote_reads(cx);
         let (reading, blocks) = self.requests.remove(&id)?;
         let (fetch, mut failed) = (self.fetches.get_mut(&reading)?, Vec::new());
-        fetch.afar.retain(|&other| other != id);
+        fetch.remote_reads.retain(|&other| other != id);
         for (block, stored) in blocks.into_iter().zip(stored) {
             match stored.map(|stored| block.open(stored)) {
                 Some(Err(Flaw::Damaged)) => {
@@ -177,7 +177,10 @@ impl Fetcher {
                 holders.map(|(node, _)| node).partition(|it| denied.contains(it));
             if !unheard.is_empty() {
                 unheard.iter().all(|&node| !directory.is_up(node)).then_some(Absence::OutOfReach)
-            } else if cx.topology().member_ids().all(|node| directory.is_up(node) && directory.has_card(node))
+            } else if cx
+                .topology()
+                .member_ids()
+                .all(|node| directory.is_up(node) && directory.has_node_report(node))
             {
                 Some(Absence::Certain)
             } else {
@@ -195,15 +198,15 @@ impl Fetcher {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        for id in self.afar.overdue(cx) {
+        for id in self.remote_reads.overdue(cx) {
             let fetch = self.requests.get(&id).and_then(|(reading, _)| self.fetches.get_mut(reading));
             if let Some(fetch) = fetch {
-                fetch.afar.retain(|&other| other != id);
+                fetch.remote_reads.retain(|&other| other != id);
             }
         }
-        self.send_afar(cx);
+        self.send_remote_reads(cx);
         let mut overdue = Vec::new();
-        let is_due = |fetch: &Fetch| fetch.retry_at <= cx.now() && fetch.afar.is_empty();
+        let is_due = |fetch: &Fetch| fetch.retry_at <= cx.now() && fetch.remote_reads.is_empty();
         for (&reading, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| is_due(fetch)) {
             fetch.rounds += 1;
             fetch.retry_at = cx.now() + backoff(HEDGE_AFTER, fetch.rounds.min(3));
@@ -212,7 +215,7 @@ impl Fetcher {
                 .keys()
                 .next()
                 .and_then(|block| cx.sources(block.lane, block.offset).first().copied());
-            self.shunned.add(cx.now(), first);
+            self.avoided.add(cx.now(), first);
             overdue.push((reading, fetch.lacking.keys().copied().collect()));
         }
         overdue.into_iter().for_each(|(reading, blocks)| self.request(cx, reading, blocks, true));

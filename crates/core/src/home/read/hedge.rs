@@ -7,15 +7,15 @@ use plait_model::NodeId;
 use plait_protocol::{Now, ms};
 
 pub const HEDGE_AFTER: Duration = ms(80);
-const SHUNNED_FOR: Duration = ms(500);
+const AVOIDED_FOR: Duration = ms(500);
 
 /// The nodes that were slow lately.
 #[derive(Default)]
-pub struct Shunned(BTreeMap<NodeId, Now>);
+pub struct Avoided(BTreeMap<NodeId, Now>);
 
-impl Shunned {
+impl Avoided {
     pub fn add(&mut self, now: Now, slow: Option<NodeId>) {
-        self.0.extend(slow.map(|node| (node, now + SHUNNED_FOR)));
+        self.0.extend(slow.map(|node| (node, now + AVOIDED_FOR)));
     }
 
     pub fn has(&self, now: Now, node: NodeId) -> bool {

@@ -2,7 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 use plait_model::query::{Entries, Found, Voided};
-use plait_model::{Block, OrderKey, Piece, limits, tenure};
+use plait_model::{Block, OrderKey, Piece, lifespan, limits};
 use rustc_hash::FxHashSet;
 
 use super::fetcher::Blocks;
@@ -16,9 +16,9 @@ pub fn latest_times(dirs: usize, shards: impl Iterator<Item = Found>) -> Vec<Ent
     latest
 }
 
-pub fn tenure(since: OrderKey, shards: impl Iterator<Item = Found>) -> OrderKey {
-    let tenures = |found| if let Found::Tenures(tenures) = found { tenures } else { Vec::new() };
-    tenure::reach(shards.flat_map(tenures).collect(), since)
+pub fn lifespan(since: OrderKey, shards: impl Iterator<Item = Found>) -> OrderKey {
+    let lifespans = |found| if let Found::Lifespans(lifespans) = found { lifespans } else { Vec::new() };
+    lifespan::reach(shards.flat_map(lifespans).collect(), since)
 }
 
 /// Each log's is known to one shard.

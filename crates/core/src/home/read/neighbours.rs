@@ -1,4 +1,4 @@
-//! What a shortcut knows of the site's live nodes. Like the directory, it only ever says whom to ask.
+//! What a fast path knows of the site's live nodes. Like the directory, it only ever says whom to ask.
 
 use plait_model::{Block, LaneId, NodeId, Ranges, ShardId};
 use rustc_hash::FxHashMap;
@@ -21,7 +21,7 @@ impl Neighbours {
         let mut holders = FxHashMap::<_, Vec<_>>::default();
         for (&node, listing) in cx.directory().listings() {
             if node.site == cx.me().site && cx.directory().is_up(node) {
-                for (&lane, ranges) in &listing.card.holdings {
+                for (&lane, ranges) in &listing.node_report.holdings {
                     holders.entry(lane).or_default().push((node, ranges.clone()));
                 }
             }
@@ -44,7 +44,7 @@ impl Neighbours {
     }
 
     /// One of `nodes`, unless this node is among them. Two that stand side by side get half of the site's
-    /// nodes each, and at a site of three each node asks only the next, so that its favours travel together.
+    /// nodes each, and at a site of three each node asks only the next, so that its side requests travel together.
     pub fn choose(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
         let distance = |node: NodeId| {
             (usize::from(node.number) + self.ring - usize::from(self.me.number) % self.ring) % self.ring

@@ -57,8 +57,8 @@ pub struct Reading {
     quiet_at: Option<CutName>,
     mark: Option<CutName>,
     pub frame: Option<Arc<Frame>>,
-    /// For a file's last appends: the bar, if it has passed the earlier cut.
-    bar: Option<Arc<Cut>>,
+    /// For a file's last appends: the prepared floor, if it has passed the earlier cut.
+    prepared_floor: Option<Arc<Cut>>,
     shards: u16,
     found: Vec<Option<Found>>,
     awaited: usize,
@@ -142,7 +142,7 @@ impl Reading {
             quiet_at: None,
             mark: None,
             frame: None,
-            bar: None,
+            prepared_floor: None,
             shards: 0,
             found: Vec::new(),
             awaited: 0,
@@ -250,67 +250,70 @@ impl Reading {
     pub fn start(&mut self, shards: u16) -> Step {
         (self.shards, self.probing) = (shards, None);
         let file = |path: &Path, detail| self.owner(path, Query::File { path: path.clone(), detail });
-        let asks =
-            match &self.read {
-                Read::View | Read::Nothing | Read::Snapshots { .. } => Vec::new(),
-                Read::Stat(paths) => paths.iter().map(|path| file(path, Detail::Stat)).collect(),
-                Read::Get { paths, offset, len } => {
-                    let detail = Detail::Range { offset: *offset, len: (*len).min(limits::REPLY as u64) };
-                    paths.iter().map(|path| file(path, detail)).collect()
-                }
-                Read::Layout(path) => vec![file(path, Detail::Layout)],
-                Read::PlainLayout { from, to } => vec![file(from, Detail::Layout), file(to, Detail::Stat)],
-                &Read::MoreLayout { ref path, offset, after } => {
-                    vec![file(path, Detail::MoreLayout { offset, after })]
-                }
-                &Read::Pieces { ref path, offset, len } => vec![file(path, Detail::Range { offset, len })],
-                Read::List { dir, recursive, after, limit, detail } => {
-                    let (dir, after) = (dir.clone(), after.clone());
-                    self.everyone(Query::List {
-                        dir,
-                        recursive: *recursive,
-                        after,
-                        limit: part_of_page(*limit, shards.into()),
-                        detail: *detail,
-                    })
-                    .collect()
-                }
-                Read::Changes { .. } => self.first_asks_of_watch(),
-                Read::Growth { path, from, .. } => {
-                    vec![self.owner(
-                        path,
-                        Query::Growth { path: path.clone(), from: *from, bar: self.bar.clone() },
-                    )]
-                }
-                Read::EntryTimes(dirs) => self.everyone(Query::EntryTimes(dirs.clone())).collect(),
-                Read::Lost(query @ LostQuery::Bytes { record, .. }) => {
-                    vec![self.owner(record, Query::Lost(query.clone()))]
-                }
-                Read::Lost(query) => self.everyone(Query::Lost(query.clone())).collect(),
-                Read::Voided => self.everyone(Query::Voided).collect(),
-                Read::History(query) => self.asks_for_history(query),
-                Read::ConflictCounts => {
-                    self.everyone(Query::ConflictCounts(self.reach.clone().unwrap_or_default())).collect()
-                }
-                &Read::Fate { ref path, born, write } => {
-                    vec![self.owner(path, Query::Fate { path: path.clone(), born, write })]
-                }
-                &Read::AnyVoid { ref path, fills } => {
-                    vec![self.owner(path, Query::AnyVoid { path: path.clone(), fills })]
-                }
-                &Read::SizeAfter { ref path, key } => {
-                    vec![self.owner(path, Query::SizeAfter { path: path.clone(), key })]
-                }
-                Read::Containers => self.everyone(Query::Containers).collect(),
-                Read::Search(shard, search) => {
-                    self.everyone(Query::Search(search.clone())).filter(|(it, _)| it == shard).collect()
-                }
-                &Read::Tenure { ref path, below, since } => {
-                    let query = Query::Tenures { path: path.clone(), below, since };
-                    if below { self.everyone(query).collect() } else { vec![self.owner(path, query)] }
-                }
-                Read::Written => self.everyone(Query::Written).collect(),
-            };
+        let asks = match &self.read {
+            Read::View | Read::Nothing | Read::Snapshots { .. } => Vec::new(),
+            Read::Stat(paths) => paths.iter().map(|path| file(path, Detail::Stat)).collect(),
+            Read::Get { paths, offset, len } => {
+                let detail = Detail::Range { offset: *offset, len: (*len).min(limits::REPLY as u64) };
+                paths.iter().map(|path| file(path, detail)).collect()
+            }
+            Read::Layout(path) => vec![file(path, Detail::Layout)],
+            Read::PlainLayout { from, to } => vec![file(from, Detail::Layout), file(to, Detail::Stat)],
+            &Read::MoreLayout { ref path, offset, after } => {
+                vec![file(path, Detail::MoreLayout { offset, after })]
+            }
+            &Read::Pieces { ref path, offset, len } => vec![file(path, Detail::Range { offset, len })],
+            Read::List { dir, recursive, after, limit, detail } => {
+                let (dir, after) = (dir.clone(), after.clone());
+                self.everyone(Query::List {
+                    dir,
+                    recursive: *recursive,
+                    after,
+                    limit: part_of_page(*limit, shards.into()),
+                    detail: *detail,
+                })
+                .collect()
+            }
+            Read::Changes { .. } => self.first_asks_of_watch(),
+            Read::Growth { path, from, .. } => {
+                vec![self.owner(
+                    path,
+                    Query::Growth {
+                        path: path.clone(),
+                        from: *from,
+                        prepared_floor: self.prepared_floor.clone(),
+                    },
+                )]
+            }
+            Read::EntryTimes(dirs) => self.everyone(Query::EntryTimes(dirs.clone())).collect(),
+            Read::Lost(query @ LostQuery::Bytes { record, .. }) => {
+                vec![self.owner(record, Query::Lost(query.clone()))]
+            }
+            Read::Lost(query) => self.everyone(Query::Lost(query.clone())).collect(),
+            Read::Voided => self.everyone(Query::Voided).collect(),
+            Read::History(query) => self.asks_for_history(query),
+            Read::ConflictCounts => {
+                self.everyone(Query::ConflictCounts(self.reach.clone().unwrap_or_default())).collect()
+            }
+            &Read::Fate { ref path, born, write } => {
+                vec![self.owner(path, Query::Fate { path: path.clone(), born, write })]
+            }
+            &Read::AnyVoid { ref path, fills } => {
+                vec![self.owner(path, Query::AnyVoid { path: path.clone(), fills })]
+            }
+            &Read::SizeAfter { ref path, key } => {
+                vec![self.owner(path, Query::SizeAfter { path: path.clone(), key })]
+            }
+            Read::Containers => self.everyone(Query::Containers).collect(),
+            Read::Search(shard, search) => {
+                self.everyone(Query::Search(search.clone())).filter(|(it, _)| it == shard).collect()
+            }
+            &Read::Lifespan { ref path, below, since } => {
+                let query = Query::Lifespans { path: path.clone(), below, since };
+                if below { self.everyone(query).collect() } else { vec![self.owner(path, query)] }
+            }
+            Read::Written => self.everyone(Query::Written).collect(),
+        };
         self.ask(asks)
     }
 
@@ -374,7 +377,7 @@ impl Reading {
                 Some(Found::Searched(page)) => Value::Searched(page.into()),
                 _ => Value::Shards(self.shards),
             },
-            Read::Tenure { since, .. } => Value::Tenure(merge::tenure(*since, found.flatten())),
+            Read::Lifespan { since, .. } => Value::Lifespan(merge::lifespan(*since, found.flatten())),
             Read::Written => Value::Written(found.flatten().any(|found| found == Found::Written(true))),
             Read::Changes { .. } => {
                 let page = |found| if let Some(Found::Changes(page)) = found { Some(page) } else { None };

@@ -12,13 +12,13 @@ use plait_protocol::wire::peer::{RequestId, Unanswered};
 use plait_protocol::{Error, ms};
 use rustc_hash::FxHashMap;
 
-use super::abridger::Abridger;
 use super::asker::{Answered, Asker, Tag};
 use super::budget::{Budget, Limits};
+use super::cut_trimmer::CutTrimmer;
+use super::fast_path::FastPath;
 use super::fetcher::{Absence, Blocks, Fetcher};
 use super::reading::{Cost, LEAST_WEIGHT, Reading, Step};
-use super::shortcut::Shortcut;
-use crate::lane::keeper::Keepers;
+use crate::lane::primary::Primaries;
 use crate::round::voter::Voter;
 use crate::state::caller::{self, Caller};
 use crate::state::context::Context;
@@ -98,7 +98,7 @@ pub struct Reads {
     running: BTreeMap<u64, Box<Reading>>,
     /// How many of those each connection has.
     load: FxHashMap<ConnId, usize>,
-    pub abridger: Abridger,
+    pub cut_trimmer: CutTrimmer,
     asker: Asker,
     fetcher: Fetcher,
     /// One of those is waiting for a round that has not been asked for.
@@ -113,10 +113,10 @@ pub struct Reads {
     retained: Arc<Retained>,
     /// How many ways queries are split, as of a revision of the directory.
     layout: (u64, u16),
-    /// The last shortcut, and the revision of the directory that it was made from.
-    shortcut: Option<(Arc<Shortcut>, u64)>,
+    /// The last fast path, and the revision of the directory that it was made from.
+    fast_path: Option<(Arc<FastPath>, u64)>,
     /// Those that the owner has yet to take.
-    pub new_shortcuts: Vec<Arc<Shortcut>>,
+    pub new_fast_paths: Vec<Arc<FastPath>>,
 }
 
 impl Reads {
@@ -308,7 +308,7 @@ impl Reads {
                 let mut result = result.map(|value| reading.respond(value));
                 if let Ok(response) = &mut result {
                     if !wants_whole {
-                        self.abridger.abridge(cx, response);
+                        self.cut_trimmer.abridge(cx, response);
                     }
                     if follows {
                         cx.await_lanes(&response.decided_by);
@@ -395,29 +395,29 @@ impl Reads {
         }
     }
 
-    /// Tells the owner of a newer cut, topology or layout for its shortcut.
-    fn renew_shortcut(&mut self, cx: &mut Context, voter: &Voter) {
+    /// Tells the owner of a newer cut, topology or layout for its fast path.
+    fn renew_fast_path(&mut self, cx: &mut Context, voter: &Voter) {
         let shards = self.shards(cx);
         let Some((name, cut)) = cx.cuts().published.as_ref().filter(|_| cx.floor().is_readable()) else {
             return;
         };
         let revision = cx.directory().revision;
-        let last = self.shortcut.as_ref().filter(|it| it.1 == revision).map(|it| &it.0);
+        let last = self.fast_path.as_ref().filter(|it| it.1 == revision).map(|it| &it.0);
         let until = voter.recent_until(cx);
         if last.is_none_or(|last| last.name != *name || last.until < until) {
             let last = last.map(Arc::as_ref);
-            let shortcut = Arc::new(Shortcut::new(cx, (*name, cut.clone()), until, shards, last));
-            self.shortcut = Some((shortcut.clone(), revision));
-            self.new_shortcuts.push(shortcut);
+            let fast_path = Arc::new(FastPath::new(cx, (*name, cut.clone()), until, shards, last));
+            self.fast_path = Some((fast_path.clone(), revision));
+            self.new_fast_paths.push(fast_path);
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter, keepers: &mut Keepers) {
+    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter, primaries: &mut Primaries) {
         cx.review_readability(voter.recent_until(cx));
         self.end_expired(cx);
-        self.renew_shortcut(cx, voter);
+        self.renew_fast_path(cx, voter);
         let state =
-            (cx.cuts().published.as_ref().map(|&(name, _)| name), voter.served(), cx.lookout().revision);
+            (cx.cuts().published.as_ref().map(|&(name, _)| name), voter.served(), cx.early_demand().revision);
         if std::mem::replace(&mut self.tried, state) != state {
             self.turn_due = true;
             for reading in std::mem::take(&mut self.parked).into_values() {
@@ -429,7 +429,7 @@ impl Reads {
         if std::mem::take(&mut self.wants_round) {
             voter.draw_ticket(cx);
         }
-        self.asker.send(cx, keepers);
+        self.asker.send(cx, primaries);
     }
 
     /// The oldest view that this node has chosen for a read, if the window may not last until that is answered.

@@ -12,7 +12,7 @@ use crate::state::context::Context;
 const WHOLE_LANE: LogId = 0;
 
 /// What must not have been reclaimed for `op` to be taken. A cut is long, so its batch states that only if the
-/// places of its blocks would not pass the bar. One that takes something from a path also states it if it has no blocks,
+/// places of its blocks would not pass the prepared floor. One that takes something from a path also states it if it has no blocks,
 /// or if some floor may have passed its view already: neither new blocks nor its stamp would tell.
 pub fn claims_of(cx: &Context, op: &Op) -> Claims {
     let mut by_place = Claim::default();
@@ -23,7 +23,7 @@ pub fn claims_of(cx: &Context, op: &Op) -> Claims {
     let by_view = |cut| Claim { cut: Some(cut), ..Claim::default() };
     let departs = op.edits.iter().any(|edit| edit.change.moved().is_some());
     let needs_view = op.snapshot || (departs && (by_place.is_empty() || !cx.knows_every_floor()));
-    let stated = match needs_view || !by_place.allows(&cx.floor().pledge.bar) {
+    let stated = match needs_view || !by_place.allows(&cx.floor().pledge.prepared_floor) {
         true => by_view(Cut { lanes: source.lanes.clone(), ..Cut::default() }.into()),
         false => by_place,
     };

@@ -2,9 +2,9 @@
 
 mod borrowing;
 mod clearings;
+mod delete_budget;
 mod puts;
 mod share;
-mod thrift;
 mod uploads;
 mod writer;
 pub mod writes;

@@ -10,7 +10,7 @@ use plait_protocol::wire::wan::Class;
 use plait_protocol::{Now, ms};
 
 use crate::state::context::Context;
-use crate::state::rationing;
+use crate::state::link_sharing;
 
 /// Nobody who writes fewer bytes a second than this is heavy.
 const LEAST_SHARE: u64 = 16 << 10;
@@ -86,7 +86,7 @@ impl Share {
         let patience = if self.crowded || light > OVERRUN * taken as f64 { BEHIND } else { FAR_BEHIND };
         let claims = writers.map(|(usage, _)| (usage.rate(cx.now()) as u64, 1)).collect();
         Self {
-            level: rationing::level(taken, claims).ok().map(|level| level.max(LEAST_SHARE) as f64),
+            level: link_sharing::level(taken, claims).ok().map(|level| level.max(LEAST_SHARE) as f64),
             crowded: cx.wan().links().any(|link| link.is_behind(Class::Light, patience)),
             carried: 0.0,
         }

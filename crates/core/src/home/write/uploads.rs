@@ -1,6 +1,6 @@
 //! Which staged blocks a node can commit before it has caught up.
 //!
-//! It does not know the bars to which its earlier processes consented. None of those can have passed a block that was
+//! It does not know the prepared floors to which its earlier processes consented. None of those can have passed a block that was
 //! sealed after this process began. So it asks its neighbours how far their lanes are sealed.
 
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use plait_model::retained::Claim;
 use plait_model::{LaneId, NodeId, Offset};
 use plait_protocol::ms;
 use plait_protocol::wire::peer::Message;
-use plait_protocol::wire::roundup::Roundup;
+use plait_protocol::wire::read_barrier::ReadBarrier;
 
 use crate::round::relay::DIRECT_UP_TO;
 use crate::state::context::Context;
@@ -28,7 +28,7 @@ pub struct Uploads {
 }
 
 fn ask(cx: &mut Context, node: NodeId) {
-    cx.send(node, Message::Roundup(Roundup::AskSealed { asker: cx.incarnation() }));
+    cx.send(node, Message::ReadBarrier(ReadBarrier::AskSealed { asker: cx.incarnation() }));
 }
 
 impl Uploads {
@@ -41,19 +41,25 @@ impl Uploads {
     }
 
     /// `own` says how far the lanes of this process are sealed.
-    pub fn receive(&mut self, cx: &mut Context, own: [(LaneId, Offset); 2], from: NodeId, message: &Roundup) {
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        own: [(LaneId, Offset); 2],
+        from: NodeId,
+        message: &ReadBarrier,
+    ) {
         match *message {
-            Roundup::AskSealed { asker } => {
+            ReadBarrier::AskSealed { asker } => {
                 cx.send(
                     from,
-                    Message::Roundup(Roundup::Sealed { asker, author: cx.incarnation(), lanes: own }),
+                    Message::ReadBarrier(ReadBarrier::Sealed { asker, author: cx.incarnation(), lanes: own }),
                 );
                 if !cx.is_caught_up() && self.neighbours.get(&from).is_none_or(|&(last, _)| last != asker) {
                     self.neighbours.insert(from, (asker, false));
                     ask(cx, from);
                 }
             }
-            Roundup::Sealed { asker, author, lanes } if asker == cx.incarnation() => {
+            ReadBarrier::Sealed { asker, author, lanes } if asker == cx.incarnation() => {
                 self.neighbours.insert(from, (author, true));
                 for (lane, sealed) in lanes {
                     self.fresh.entry(lane).or_insert(sealed);

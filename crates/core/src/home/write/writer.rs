@@ -10,9 +10,9 @@ use plait_model::{Deps, LogId, Position};
 use plait_protocol::wire::client::{Op, Reply, Seq};
 use plait_protocol::{Now, ms};
 
+use super::delete_budget::DeleteBudget;
 use super::puts::Puts;
 use super::share::{Share, Usage};
-use super::thrift::Thrift;
 use crate::lane::author::Log;
 use crate::state::refusal::Refusal;
 
@@ -34,7 +34,7 @@ pub struct Writer {
     allowance: f64,
     metered: Now,
     pub usage: Usage,
-    pub thrift: Thrift,
+    pub delete_budget: DeleteBudget,
     pub puts: Puts,
     pub appended: Seq,
     acknowledged: Option<(Seq, Position)>,
@@ -64,7 +64,7 @@ impl Writer {
             allowance: BURST,
             metered: Now::ZERO,
             usage: Usage::default(),
-            thrift: Thrift::default(),
+            delete_budget: DeleteBudget::default(),
             puts: Puts::default(),
             appended: 0,
             acknowledged: None,

@@ -8,8 +8,8 @@ use plait_model::access::Shown;
 use plait_model::retained::Claim;
 use plait_model::{Change, Container, Cut, Deps, LaneId, NodeId, Offset, Piece, SessionId, Time};
 use plait_protocol::wire::client::{Edit, Op, Reply};
+use plait_protocol::wire::read_barrier::ReadBarrier;
 use plait_protocol::wire::round::Standing;
-use plait_protocol::wire::roundup::Roundup;
 use plait_protocol::{Error, Now, ms};
 
 use super::borrowing;
@@ -20,7 +20,7 @@ use super::writer::Writer;
 use crate::floor::Borrowers;
 use crate::home::clock::RECENT;
 use crate::lane::author::{Ack, Author, Log};
-use crate::lane::keeper::{Keeper, Keepers};
+use crate::lane::primary::{Primaries, Primary};
 use crate::round::voter::Voter;
 use crate::ship::shipper::Head;
 use crate::state::context::Context;
@@ -56,10 +56,10 @@ pub struct Writes {
 }
 
 impl Writes {
-    pub fn new(cx: &mut Context, keepers: &mut Keepers) -> Self {
+    pub fn new(cx: &mut Context, primaries: &mut Primaries) -> Self {
         let authors =
             [false, true].map(|bulk| Author::new(LaneId::new(cx.me(), cx.random()).with_bulk(bulk)));
-        authors.iter().for_each(|author| keepers.keep_own(author.lane));
+        authors.iter().for_each(|author| primaries.keep_own(author.lane));
         Self {
             authors,
             borrowers: Default::default(),
@@ -80,10 +80,10 @@ impl Writes {
         self.authors.each_ref().map(|author| author.lane)
     }
 
-    /// Where the records of each lane end that `bar` does not allow; `None` until they are sealed.
-    pub fn borrowed(&mut self, bar: &Cut) -> Option<[(LaneId, Offset); 2]> {
+    /// Where the records of each lane end that `prepared_floor` does not allow; `None` until they are sealed.
+    pub fn borrowed(&mut self, prepared_floor: &Cut) -> Option<[(LaneId, Offset); 2]> {
         let ([shared, bulk], [first, second]) = (self.lanes(), &mut self.borrowers);
-        Some([(shared, first.end(bar)?), (bulk, second.end(bar)?)])
+        Some([(shared, first.end(prepared_floor)?), (bulk, second.end(prepared_floor)?)])
     }
 
     pub fn sealed(&self) -> [Offset; 2] {
@@ -143,7 +143,7 @@ impl Writes {
         shown.into_iter().for_each(|it| writer.shown.merge(it.deps));
     }
 
-    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &Roundup) {
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &ReadBarrier) {
         let own = self.authors.each_ref().map(|author| (author.lane, author.sealed()));
         self.uploads.receive(cx, own, from, message);
     }
@@ -197,7 +197,7 @@ impl Writes {
             .map_or(Ok(()), |(_, refusal)| Err(refusal))
             .and_then(|()| writer.puts.fill(&mut op))
             .and_then(|()| check_room(cx, self.full_since, &writer.log, &op))
-            .and_then(|()| writer.thrift.admit(cx, &op, writer.log.mid_change))
+            .and_then(|()| writer.delete_budget.admit(cx, &op, writer.log.mid_change))
             .and_then(|()| append(cx, is_fresh, author, borrowers, &mut writer.log, op));
         match appended {
             Ok(block) => {
@@ -224,19 +224,19 @@ impl Writes {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, keepers: &mut Keepers, voter: &Voter) {
-        self.is_outrun = self.authors.iter().any(|it| keepers.get(it.lane).is_some_and(Keeper::is_outrun));
+    pub fn advance(&mut self, cx: &mut Context, primaries: &mut Primaries, voter: &Voter) {
+        self.is_outrun = self.authors.iter().any(|it| primaries.get(it.lane).is_some_and(Primary::is_outrun));
         let (clock, is_guess) = (voter.clock(cx), !voter.is_in_touch(cx, RECENT));
         let time = cx.is_caught_up().then_some(cx.cuts().known.time);
         self.clearings.advance(cx, &mut self.authors[0]);
         for which in 0..self.authors.len() {
-            let Some(keeper) = keepers.get_mut(self.authors[which].lane) else { continue };
-            self.borrowers[which].sealed(keeper.sealed());
-            let acks = self.authors[which].take_acks(cx.now(), keeper.sealed(), |ack| {
+            let Some(primary) = primaries.get_mut(self.authors[which].lane) else { continue };
+            self.borrowers[which].sealed(primary.sealed());
+            let acks = self.authors[which].take_acks(cx.now(), primary.sealed(), |ack| {
                 let writer = self.writers.get_mut(&ack.conn).filter(|writer| !writer.is_dismissed);
                 let Some(writer) = writer else { return false };
-                // The partner may have consented to a bar while this node was silent, and no promise counts this.
-                if !ack.claim.allows(&cx.floor().pledge.bar) {
+                // The partner may have consented to a prepared floor while this node was silent, and no promise counts this.
+                if !ack.claim.allows(&cx.floor().pledge.prepared_floor) {
                     writer.is_dismissed = true;
                     cx.reply(ack.conn, Reply::Leave);
                 }
@@ -254,7 +254,7 @@ impl Writes {
                 }
             }
             for batch in self.authors[which].take_batches(cx) {
-                keeper.push(cx, vec![batch]);
+                primary.push(cx, vec![batch]);
             }
         }
     }
@@ -328,7 +328,7 @@ fn check_room(cx: &Context, full_since: Option<Now>, log: &Log, op: &Op) -> Resu
         let reason = format!("site {} has no room for the write on two machines", cx.site().name);
         // While history gives way, the session tries on.
         let elsewhere =
-            !site_is_full() || cx.disk().thinning.archive.will_make_room(cx.disk().space(), cx.now());
+            !site_is_full() || cx.disk().compaction.archive.will_make_room(cx.disk().space(), cx.now());
         return Err(Refusal { error: Error::NoSpace(reason), elsewhere });
     }
     Ok(())

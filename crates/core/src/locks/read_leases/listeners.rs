@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use plait_model::SessionId;
 use plait_protocol::Now;
-use plait_protocol::wire::locks::Ruling;
+use plait_protocol::wire::locks::LockResult;
 use plait_protocol::wire::read_leases::{MOST_AT_ONCE, Notice, PollId, TERM};
 
 use crate::locks::rule;
@@ -25,7 +25,7 @@ impl Listeners {
         self.sessions.insert(caller, session);
         if let Some(earlier) = self.calls.insert(session, caller).filter(|&it| it != caller) {
             self.sessions.remove(&earlier);
-            rule(cx, earlier, Ruling::Recalled(Vec::new()));
+            rule(cx, earlier, LockResult::Recalled(Vec::new()));
         }
         self.deliver(cx, session);
     }
@@ -43,7 +43,7 @@ impl Listeners {
             && let Some((_, inbox)) = self.inboxes.remove(&session)
         {
             self.cancel(caller..=caller);
-            rule(cx, caller, Ruling::Recalled(inbox.into_iter().collect()));
+            rule(cx, caller, LockResult::Recalled(inbox.into_iter().collect()));
         }
     }
 

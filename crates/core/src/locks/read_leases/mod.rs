@@ -1,6 +1,6 @@
 //! Read leases on directories.
 //!
-//! A majority of a panel grants one for a term. A writer's recall asks a majority too, so one voter knows of both. If it
+//! A majority of a voter group grants one for a term. A writer's recall asks a majority too, so one voter knows of both. If it
 //! had the lease first it names the holder, whom the writer's home node then tells. Otherwise it refuses the lease until
 //! its floor has the write. To renew a lease is to take it again.
 
@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use plait_model::{Cut, CutName, NodeId, codec};
 use plait_protocol::wire::client::Basis;
-use plait_protocol::wire::locks::{LockKind, LockMessage, Ruling};
+use plait_protocol::wire::locks::{LockKind, LockMessage, LockResult};
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::read_leases::*;
 use plait_protocol::{Now, ms};
@@ -22,7 +22,7 @@ use plait_protocol::{Now, ms};
 use self::grants::Grants;
 use self::listeners::Listeners;
 use self::poll::{Poll, Purpose, REPEAT_AFTER};
-use super::panels::Panels;
+use super::voter_groups::VoterGroups;
 use super::{Holder, rule};
 use crate::state::caller::Caller;
 use crate::state::context::Context;
@@ -42,7 +42,7 @@ impl Outgoing {
 
 pub struct ReadLeases {
     grants: Grants,
-    /// When the leases have run out that an earlier process or an earlier panel has granted. `None` while such a panel
+    /// When the leases have run out that an earlier process or an earlier voter group has granted. `None` while such a voter group
     /// may still be granting.
     knows_all_from: Option<Now>,
     polls: BTreeMap<PollId, Poll>,
@@ -52,8 +52,8 @@ pub struct ReadLeases {
     sweeping: Every,
 }
 
-fn panel_of(panels: &Panels, lease: LeaseId) -> &[NodeId] {
-    panels.of((LockKind::Name, lease))
+fn voter_group_of(voter_groups: &VoterGroups, lease: LeaseId) -> &[NodeId] {
+    voter_groups.of((LockKind::Name, lease))
 }
 
 /// No lease is granted until then. So a site's first start need not wait for those of an earlier process.
@@ -76,7 +76,7 @@ impl ReadLeases {
         self.calls.range(callers)
     }
 
-    pub fn change_panels(&mut self, cx: &mut Context) {
+    pub fn change_voter_groups(&mut self, cx: &mut Context) {
         self.knows_all_from = None;
         for mut poll in std::mem::take(&mut self.polls).into_values() {
             let id = next_poll(cx);
@@ -89,7 +89,7 @@ impl ReadLeases {
     pub fn call(
         &mut self,
         cx: &mut Context,
-        panels: &Panels,
+        voter_groups: &VoterGroups,
         &(session, ref container): &Holder,
         caller: Caller,
         basis: Basis,
@@ -99,7 +99,7 @@ impl ReadLeases {
             let (Scope::Entries(dir) | Scope::Place(dir)) = scope;
             plait_protocol::wire::locks::within_site(container, dir, &codec::encode(&scope))
         };
-        let (id, done) = (next_poll(cx), Ruling::Yes { enough: Vec::new() });
+        let (id, done) = (next_poll(cx), LockResult::Yes { enough: Vec::new() });
         cx.wake_now();
         let (scope, purpose) = match call {
             LeaseCall::Take(scope) => (scope, Purpose::Take(basis)),
@@ -108,9 +108,16 @@ impl ReadLeases {
             LeaseCall::GiveBack(scopes) => {
                 for lease in scopes.into_iter().take(MOST_AT_ONCE).map(lease_of) {
                     let question = LeaseQuestion::GiveBack;
-                    let ask =
-                        LeaseMessage::Ask { poll: id, panels: panels.checksum, lease, session, question };
-                    panel_of(panels, lease).iter().for_each(|&node| self.outgoing.push(node, ask.clone()));
+                    let ask = LeaseMessage::Ask {
+                        poll: id,
+                        voter_groups: voter_groups.checksum,
+                        lease,
+                        session,
+                        question,
+                    };
+                    voter_group_of(voter_groups, lease)
+                        .iter()
+                        .for_each(|&node| self.outgoing.push(node, ask.clone()));
                 }
                 return rule(cx, caller, done);
             }
@@ -124,7 +131,7 @@ impl ReadLeases {
             }
         };
         let mut poll = Poll::new(cx.now(), caller, (lease_of(scope), session), purpose);
-        poll.ask(cx.now(), panels, id, &mut self.outgoing);
+        poll.ask(cx.now(), voter_groups, id, &mut self.outgoing);
         self.cancel(caller..=caller);
         self.calls.insert(caller, id);
         self.polls.insert(id, poll);
@@ -138,14 +145,14 @@ impl ReadLeases {
     pub fn receive(
         &mut self,
         cx: &mut Context,
-        panels: &Panels,
+        voter_groups: &VoterGroups,
         floor: Floor,
         from: NodeId,
         message: LeaseMessage,
     ) {
         let now = cx.now();
         match message {
-            LeaseMessage::Ask { panels: theirs, .. } if theirs != panels.checksum => {}
+            LeaseMessage::Ask { voter_groups: theirs, .. } if theirs != voter_groups.checksum => {}
             LeaseMessage::Ask { poll, lease, session, question, .. } => {
                 let key = (lease, session);
                 let vote = match (question, floor) {
@@ -163,18 +170,18 @@ impl ReadLeases {
             }
             LeaseMessage::Vote(id, vote) => {
                 if let Some(poll) = self.polls.get_mut(&id)
-                    && poll.count(now, panels, from, vote)
+                    && poll.count(now, voter_groups, from, vote)
                 {
-                    poll.ask(now, panels, id, &mut self.outgoing);
+                    poll.ask(now, voter_groups, id, &mut self.outgoing);
                 }
-                self.review(cx, panels, id);
+                self.review(cx, voter_groups, id);
             }
             LeaseMessage::Recall(poll, notice, holders) => {
                 holders.into_iter().for_each(|holder| self.listeners.post(cx, holder, poll, notice.clone()));
             }
             LeaseMessage::Confirmed(id, holder) => {
                 self.polls.entry(id).and_modify(|poll| poll.confirm(holder));
-                self.review(cx, panels, id);
+                self.review(cx, voter_groups, id);
             }
         }
         if !self.outgoing.0.is_empty() {
@@ -182,9 +189,9 @@ impl ReadLeases {
         }
     }
 
-    fn review(&mut self, cx: &mut Context, panels: &Panels, id: PollId) {
+    fn review(&mut self, cx: &mut Context, voter_groups: &VoterGroups, id: PollId) {
         if let Some((caller, outcome)) =
-            self.polls.get(&id).and_then(|it| Some((it.caller, it.outcome(cx, panels)?)))
+            self.polls.get(&id).and_then(|it| Some((it.caller, it.outcome(cx, voter_groups)?)))
         {
             self.cancel(caller..=caller);
             cx.finish(caller, outcome);
@@ -197,8 +204,8 @@ impl ReadLeases {
         }
     }
 
-    /// `has_recovered` once the nodes that the voter hears have left the earlier panels.
-    pub fn tick(&mut self, cx: &mut Context, panels: &Panels, floor: Floor, has_recovered: bool) {
+    /// `has_recovered` once the nodes that the voter hears have left the earlier voter groups.
+    pub fn tick(&mut self, cx: &mut Context, voter_groups: &VoterGroups, floor: Floor, has_recovered: bool) {
         if cx.is_caught_up() && !shows_data(cx) {
             self.knows_all_from = Some(cx.now());
         } else if has_recovered {
@@ -209,9 +216,9 @@ impl ReadLeases {
             self.listeners.sweep(cx.now());
         }
         for id in self.polls.keys().copied().collect::<Vec<_>>() {
-            self.review(cx, panels, id);
+            self.review(cx, voter_groups, id);
             if let Some(poll) = self.polls.get_mut(&id).filter(|poll| cx.now() > poll.asked + REPEAT_AFTER) {
-                poll.ask(cx.now(), panels, id, &mut self.outgoing);
+                poll.ask(cx.now(), voter_groups, id, &mut self.outgoing);
             }
         }
         self.send(cx);

@@ -1,6 +1,6 @@
 //! The bulk lanes that someone is waiting for, which go ahead of other bulk lanes.
 //!
-//! A flush marks its home node's. A watch, a follow or a wait for a token tells the lane's keeper at the
+//! A flush marks its home node's. A watch, a follow or a wait for a token tells the lane's primary at the
 //! reader's site, whose pulls pass the word on.
 
 use std::collections::BTreeMap;

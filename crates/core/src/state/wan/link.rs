@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use plait_model::{LaneId, NodeId, Offset, ShardId};
 use plait_protocol::wire::peer::Message;
-use plait_protocol::wire::wan::{Class, Demand, Ration};
+use plait_protocol::wire::wan::{BandwidthShare, Class, Demand};
 use plait_protocol::{Now, ms};
 
+use crate::state::link_sharing;
 use crate::state::pace::Meter;
-use crate::state::rationing;
 
 /// A node asks for enough to clear what waits in this many seconds.
 const HORIZON: f64 = 0.25;
@@ -31,8 +31,8 @@ const LONGEST_ROUND_TRIP: Duration = ms(1000);
 /// What the streams of one class could not get across.
 #[derive(Clone, Copy, Default)]
 pub struct Need {
-    /// Bytes that only the ration keeps from being sent.
-    pub rationed: u64,
+    /// Bytes that only the bandwidth share keeps from being sent.
+    pub throttled: u64,
     /// Bytes that the path has been slow to take.
     pub late: u64,
     /// All that waits in this node's own lanes because of either.
@@ -74,7 +74,7 @@ pub struct Link {
     accounts: [Account; 4],
     /// In the order of [`Class::ALL`]. The shipper keeps them current.
     pub needs: [Need; 4],
-    /// What the nodes of this machine's other zones want. It reports the sum, and takes its part of the ration for that.
+    /// What the nodes of this machine's other zones want. It reports the sum, and takes its part of the bandwidth share for that.
     pub shared_with: Vec<[Demand; 4]>,
     /// As of its last report.
     reported_with: Vec<[Demand; 4]>,
@@ -108,7 +108,7 @@ impl Link {
         now < self.thin_until
     }
 
-    /// The ration of a class, in bytes a second.
+    /// The bandwidth share of a class, in bytes a second.
     pub fn rate(&self, class: Class) -> Option<f64> {
         self.accounts[class as usize].rate
     }
@@ -124,7 +124,7 @@ impl Link {
         backlog > ((taken as f64 * seconds) as u64).max(LEAST_BACKLOG)
     }
 
-    /// When `class` may send, if not at once. A new ration may bring that forward.
+    /// When `class` may send, if not at once. A new bandwidth share may bring that forward.
     pub fn blocked_until(&mut self, now: Now, class: Class) -> Option<Now> {
         let account = &mut self.accounts[class as usize];
         account.settle(now);
@@ -168,17 +168,17 @@ impl Link {
     }
 
     pub fn demands(&mut self, now: Now) -> [Demand; 4] {
-        self.needs[Class::Urgent as usize].rationed = self.urgent_bytes;
+        self.needs[Class::Urgent as usize].throttled = self.urgent_bytes;
         self.needs[Class::Urgent as usize].late = if now < self.late_reads.1 { self.late_reads.0 } else { 0 };
         self.reported_with.clone_from(&self.shared_with);
         for class in Class::ALL {
             let (account, need) = (&mut self.accounts[class as usize], self.needs[class as usize]);
             account.settle(now);
             let used = account.meter.per_second(now);
-            let rationed = need.rationed as f64 - account.balance.min(0.0);
+            let throttled = need.throttled as f64 - account.balance.min(0.0);
             // One slow receiver must not claim a link that others could use.
             let late = (need.late as f64 / LATE_HORIZON).min(used + FOOTHOLD);
-            let wanted = used + rationed / HORIZON + late;
+            let wanted = used + throttled / HORIZON + late;
             account.reported = Demand { used: used as u64, wanted: wanted as u64, late: need.late > 0 };
         }
         self.reported()
@@ -199,23 +199,26 @@ impl Link {
     }
 
     /// The favoured classes may run a moment of `even_share` ahead, so they seldom wait for a round.
-    pub fn set_rations<'a>(
+    pub fn set_bandwidth_shares<'a>(
         &mut self,
         now: Now,
-        rations: impl Iterator<Item = &'a Ration> + Clone,
+        bandwidth_shares: impl Iterator<Item = &'a BandwidthShare> + Clone,
         even_share: Option<u64>,
     ) {
         for (class, account) in Class::ALL.into_iter().zip(&mut self.accounts) {
             account.settle(now);
             let (wanted, sharers) = (account.reported.wanted, 1.0 + self.reported_with.len() as f64);
-            let granted = |ration: &Ration| {
+            let granted = |bandwidth_share: &BandwidthShare| {
                 let others = self.reported_with.iter().map(|it| it[class as usize].wanted);
                 let claims = others.chain([wanted]).map(|it| (it, 1)).collect();
-                let level = rationing::level(ration.level.saturating_mul(class.weight()), claims);
-                wanted.min(level.unwrap_or(wanted)) as f64 + ration.spare as f64 / sharers
+                let level = link_sharing::level(bandwidth_share.level.saturating_mul(class.weight()), claims);
+                wanted.min(level.unwrap_or(wanted)) as f64 + bandwidth_share.spare as f64 / sharers
             };
-            account.rate =
-                rations.clone().filter(|ration| ration.from <= class).map(granted).reduce(f64::min);
+            account.rate = bandwidth_shares
+                .clone()
+                .filter(|bandwidth_share| bandwidth_share.from <= class)
+                .map(granted)
+                .reduce(f64::min);
             let favoured = even_share.filter(|_| class <= Class::Light);
             account.overdraft = favoured.map_or(0.0, |share| share as f64 * HORIZON / sharers);
         }

@@ -16,9 +16,9 @@ pub use self::link::Link;
 #[derive(Default)]
 pub struct Wan {
     pub links: BTreeMap<SiteId, Link>,
-    pub rationed_at: Option<Now>,
-    /// Stand in for the connections that errands take, to tell how short they are there.
-    pub errands: BTreeMap<SiteId, Patcher>,
+    pub throttled_at: Option<Now>,
+    /// Stand in for the connections that cutter calls take, to tell how short they are there.
+    pub cutter_calls: BTreeMap<SiteId, Patcher>,
     pub awaited: Awaited,
     /// The containers that other members have said are placed, even in topologies that this node did not take.
     pub(super) heard_as_placed: BTreeSet<Container>,
@@ -44,7 +44,7 @@ impl Wan {
         self.awaited.has(lane)
     }
 
-    /// For a report. The next rations apply to these.
+    /// For a report. The next bandwidth shares apply to these.
     pub fn demands(&mut self, now: Now) -> Demands {
         self.links.iter_mut().map(|(&site, link)| (site, link.demands(now))).collect()
     }

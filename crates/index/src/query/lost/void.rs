@@ -22,7 +22,7 @@ use crate::void_writes::VoidWrites;
 pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
     let (version, mut applied) = (now.version(name)?, Vec::new());
     now.replay(name, &version, Wanted::KeysFrom(OrderKey::default()), |record, _, _| {
-        applied.extend((!record.is_hollow).then_some(record.key));
+        applied.extend((!record.is_metadata_only).then_some(record.key));
         Ok(ControlFlow::Continue(()))
     })?;
     let retained = Retained { floor: now.sight.view.cut.clone(), ..Retained::default() };
@@ -39,7 +39,7 @@ pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
             let is_archived = void_writes.keeps(name, &record)? && record.is_kept_if_void;
             let is_needed = judge.matters(name, &record, position) && !judge.is_void(now.table, &record)?;
             let is_missed = is_needed
-                && (record.to_file.is_some() || record.is_hollow)
+                && (record.to_file.is_some() || record.is_metadata_only)
                 && Some(record.key) >= version.floor
                 && !version.mask.hides(record.key);
             let shows = applied.binary_search(&record.key).is_ok();

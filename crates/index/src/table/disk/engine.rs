@@ -13,7 +13,7 @@ use super::buffer::Buffer;
 use super::checkpoint::Checkpoint;
 use super::filter::Probe;
 use super::merge::{Merge, Source};
-use super::run::{Prober, Run, Shelf};
+use super::run::{Prober, Run, RunFolder};
 use crate::error::{Error, Result};
 use crate::table::{END, Frontier, Latest, Progress, Rows, Sieve, progress};
 use crate::tuning::Tuning;
@@ -55,21 +55,21 @@ pub struct Engine {
     layers: RwLock<Arc<Layers>>,
     /// Signals any change to `control` or to the runs that a thread may wait for.
     changed: Condvar,
-    pub(super) shelf: Shelf,
+    pub(super) run_folder: RunFolder,
     tuning: Tuning,
 }
 
 impl Engine {
     pub fn recover(dir: PathBuf, tuning: Tuning) -> Result<(Self, Frontier)> {
-        let shelf = Shelf::new(dir, tuning.file_bytes);
-        let stored = Checkpoint::recover(&shelf)?;
+        let run_folder = RunFolder::new(dir, tuning.file_bytes);
+        let stored = Checkpoint::recover(&run_folder)?;
         let frontier = stored.frontier.clone();
         let engine = Self {
             control: Mutex::new(Control { frontier: frontier.clone(), ..Control::default() }),
             layers: RwLock::new(Arc::new(Layers { runs: stored.runs.clone(), ..Layers::default() })),
             stored: Mutex::new(stored),
             changed: Condvar::new(),
-            shelf,
+            run_folder,
             tuning,
         };
         Ok((engine, frontier))
@@ -92,7 +92,7 @@ impl Engine {
             buffer.seek(from, to, name, &mut sources);
         }
         for run in &layers.runs {
-            sources.extend(self.shelf.seek(run, from, name)?.map(Source::Run));
+            sources.extend(self.run_folder.seek(run, from, name)?.map(Source::Run));
         }
         Merge::new(sources, to)
     }
@@ -175,7 +175,7 @@ impl Engine {
                 (Some(frontier), _) if control.stopping || !crowded => {
                     let failure = MutexGuard::unlocked(&mut control, || self.flush(frontier)).err();
                     if let Some(error) = failure.as_ref().filter(|_| control.flush_failure.is_none()) {
-                        tracing::warn!(dir = ?self.shelf.dir, %error, "the index cannot make a checkpoint");
+                        tracing::warn!(dir = ?self.run_folder.dir, %error, "the index cannot make a checkpoint");
                     }
                     if let Some(error @ Error::Broken(_)) = &failure {
                         control.damage = Some(error.repeat());
@@ -203,7 +203,7 @@ impl Engine {
         if let Some(sealed) = &self.layers().sealed {
             sealed.seek(&[], END, None, &mut sources);
         }
-        let run = self.shelf.write(&mut Merge::new(sources, END)?, progress(&frontier), || Ok(true))?;
+        let run = self.run_folder.write(&mut Merge::new(sources, END)?, progress(&frontier), || Ok(true))?;
         self.commit(run, &[], Some(frontier))
     }
 
@@ -212,14 +212,14 @@ impl Engine {
     fn commit(&self, run: Option<Run>, merged: &[Arc<Run>], frontier: Option<Frontier>) -> Result<()> {
         let run = run.map(Arc::new);
         let remove =
-            |runs: &[Arc<Run>]| self.shelf.remove(runs.iter().flat_map(|run| run.infos()).map(|f| f.id));
+            |runs: &[Arc<Run>]| self.run_folder.remove(runs.iter().flat_map(|run| run.infos()).map(|f| f.id));
         let mut stored = self.stored.lock();
         let mut next = stored.clone();
         next.runs.retain(|run| !merged.iter().any(|old| Arc::ptr_eq(old, run)));
         next.runs.extend(run.clone());
         let is_flush = frontier.is_some();
         next.frontier = frontier.unwrap_or(next.frontier);
-        next.save(&self.shelf).map_err(Error::of_write).inspect_err(|_| remove(run.as_slice()))?;
+        next.save(&self.run_folder).map_err(Error::of_write).inspect_err(|_| remove(run.as_slice()))?;
 
         let mut layers = self.layers.write();
         let sealed = layers.sealed.clone().filter(|_| !is_flush);
@@ -229,7 +229,7 @@ impl Engine {
         *stored = next;
         drop((layers, stored));
         remove(merged);
-        merged.iter().for_each(|run| self.shelf.forget(run));
+        merged.iter().for_each(|run| self.run_folder.forget(run));
         Ok(())
     }
 
@@ -248,7 +248,7 @@ impl Engine {
                 Ok(()) => {}
                 Err(error @ (Error::Damaged(_) | Error::Broken(_))) => control.damage = Some(error),
                 Err(error) => {
-                    tracing::warn!(dir = ?self.shelf.dir, %error, "the index puts off a merge");
+                    tracing::warn!(dir = ?self.run_folder.dir, %error, "the index puts off a merge");
                     self.changed.wait_while_for(&mut control, |control| !control.stopping, RETRY_MERGE);
                 }
             }
@@ -286,7 +286,7 @@ impl Engine {
 
     fn merge(&self, runs: &[Arc<Run>], sieve: Option<Sieve>) -> Result<()> {
         // A merge that cannot fit would fill the disk under the lanes before it failed.
-        let disk = rustix::fs::statvfs(&self.shelf.dir).map_err(std::io::Error::from)?;
+        let disk = rustix::fs::statvfs(&self.run_folder.dir).map_err(std::io::Error::from)?;
         if disk.f_bavail.saturating_mul(disk.f_frsize) / 2 < runs.iter().map(|run| run.bytes()).sum() {
             return Err(Error::NoRoom);
         }
@@ -305,8 +305,8 @@ impl Engine {
         let mut rows = Merge::new(sources, END)?;
         let progress = runs.iter().map(|run| run.progress).max().unwrap_or(0);
         let written = match sieve {
-            Some(sieve) => self.shelf.write(&mut sieve.over(rows), progress, go_on),
-            None => self.shelf.write(&mut rows, progress, go_on),
+            Some(sieve) => self.run_folder.write(&mut sieve.over(rows), progress, go_on),
+            None => self.run_folder.write(&mut rows, progress, go_on),
         };
         match written? {
             Some(run) => self.commit(Some(run), runs, None),

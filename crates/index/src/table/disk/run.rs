@@ -70,7 +70,7 @@ impl Prober {
 }
 
 /// The folder that holds the runs, and the cache in front of it.
-pub struct Shelf {
+pub struct RunFolder {
     pub dir: PathBuf,
     file_bytes: u64,
     /// Starts from the clock, so that a checkpoint can never name a later file by accident.
@@ -78,7 +78,7 @@ pub struct Shelf {
     pub(super) cache: Cache,
 }
 
-impl Shelf {
+impl RunFolder {
     pub fn new(dir: PathBuf, file_bytes: u64) -> Self {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let (next_id, cache) =

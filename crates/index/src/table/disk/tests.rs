@@ -44,9 +44,9 @@ fn listings_and_sweeps_cache_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let table = stored(dir.path());
     assert_eq!(count(table.scan(b"c", END, None).unwrap()), ROWS);
-    assert!(table.engine.shelf.cache.is_empty());
+    assert!(table.engine.run_folder.cache.is_empty());
     sweep(&table);
-    assert!(table.engine.shelf.cache.is_empty());
+    assert!(table.engine.run_folder.cache.is_empty());
 }
 
 #[test]
@@ -54,9 +54,9 @@ fn a_merged_runs_pages_leave_the_cache() {
     let dir = tempfile::tempdir().unwrap();
     let table = stored(dir.path());
     assert!((0..ROWS).all(|number| Cursor::name(&table, &name(number)).unwrap().row().is_some()));
-    assert!(table.engine.shelf.cache.len() > 1);
+    assert!(table.engine.run_folder.cache.len() > 1);
     sweep(&table);
-    assert!(table.engine.shelf.cache.is_empty());
+    assert!(table.engine.run_folder.cache.is_empty());
 }
 
 #[test]

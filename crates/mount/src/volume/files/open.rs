@@ -146,7 +146,7 @@ impl Volume {
         self.permit(&node.stat, if truncates { access | AccessFlags::W_OK } else { access })?;
         if access.contains(AccessFlags::W_OK) || truncates {
             aliases::refuse(&node.stat)?;
-            self.check_twins(ino, truncates).await?;
+            self.check_linked_names(ino, truncates).await?;
         }
         if truncates && node.links > 0 {
             self.admit(Intent::Discard(&node.stat.path)).await?;

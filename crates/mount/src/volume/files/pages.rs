@@ -394,9 +394,9 @@ impl OpenFile {
                 let written = volume.state.lock().cache.written(&path);
                 volume.acknowledged(written).await;
                 let changed: Vec<_> = changes.into_iter().flatten().collect();
-                let (stencil, data) =
+                let (byte_mask, data) =
                     volume.session.latest().patch(&path, offset, data, &changed).await.map_err(errno)?;
-                edits.push(Edit::Patch(offset, data, stencil.into()));
+                edits.push(Edit::Patch(offset, data, byte_mask.into()));
                 continue;
             }
             for change in changes {

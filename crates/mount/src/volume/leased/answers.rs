@@ -47,7 +47,7 @@ impl Volume {
         let is_plain =
             |stat: &Stat| stat.ties.names().is_empty() && stat.ties.unlisted == 0 && !stat.hides_file();
         let agrees = match state.inodes.at(path).and_then(|ino| state.inodes.get(ino).ok()) {
-            Some(inode) if inode.twins.is_empty() => {
+            Some(inode) if inode.linked_names.is_empty() => {
                 // The inode of a file that the mount has written has only what that could predict.
                 let is_predicted = inode.stat.lineage.digest == 0 && inode.open.handles() == 0;
                 if let Some(found) =

@@ -15,7 +15,7 @@ use crate::volume::Volume;
 
 /// If the kernel has not released the file by then, the close was not the last.
 const RELEASED_WITHIN: Duration = Duration::from_millis(250);
-/// A close does not wait longer for a panel, which then grants nothing either.
+/// A close does not wait longer for a voter group, which then grants nothing either.
 const TOLD_WITHIN: Duration = Duration::from_secs(1);
 /// The end of a mapping can release a file with no close, so `flock` tries for this long in any case.
 const UNANNOUNCED: Duration = Duration::from_millis(30);

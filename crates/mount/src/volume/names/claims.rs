@@ -176,7 +176,8 @@ impl Volume {
             match futures::join!(claim.release(), announcing).0 {
                 Ok(()) => {
                     let inodes = &mut volume.state.lock().inodes;
-                    let is_only_name = |inode: &&mut Inode| inode.stat.path == path && inode.twins.is_empty();
+                    let is_only_name =
+                        |inode: &&mut Inode| inode.stat.path == path && inode.linked_names.is_empty();
                     inodes.get(ino).into_iter().filter(is_only_name).for_each(|it| it.writes.meet(sent));
                 }
                 Err(error) if is_exclusive => volume.refuse(&path, crate::backlog::Witness::File(ino), error),

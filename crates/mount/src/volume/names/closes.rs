@@ -1,14 +1,14 @@
 //! Close-to-open: a file that one mount has closed or renamed opens whole in every other at the site.
 //!
-//! The closer tells the panel of the file's name where its writes end. Every look-up and open
-//! asks that panel, and waits for a cut only if it names writes that are not published yet.
+//! The closer tells the voter group of the file's name where its writes end. Every look-up and open
+//! asks that voter group, and waits for a cut only if it names writes that are not published yet.
 //!
 //! A name that comes or goes is also told under a key of its directory, where listings ask.
 //!
 //! Every other change by name does both: it asks first, and tells afterwards. A directory that moves or goes takes all
 //! names below it along, so that is told under the first component of its path, where everybody below asks too.
 //!
-//! A reader with a [lease](crate::volume::leased) asks nobody, so whoever tells a panel also recalls the leases.
+//! A reader with a [lease](crate::volume::leased) asks nobody, so whoever tells a voter group also recalls the leases.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use crate::errors::{Result, errno, warn};
 use crate::volume::Volume;
 
 pub struct Closes {
-    /// How long a panel may be silent before the call fails.
+    /// How long a voter group may be silent before the call fails.
     patience: Duration,
 }
 
@@ -40,14 +40,14 @@ fn top_above(path: &Path) -> Option<Path> {
     dirs_above(path).last()
 }
 
-/// Stands for the names in `dir`, and has their panel unless that path is too long. A file with this path would only make its callers wait for more.
+/// Stands for the names in `dir`, and has their voter group unless that path is too long. A file with this path would only make its callers wait for more.
 fn entries_of(dir: &Path) -> Path {
     let name = format!("entries of {:x}", hash("", dir.as_bytes()));
     dir.join(&name).or_else(|_| Path::file(&name)).expect("it is a short name")
 }
 
 impl Volume {
-    async fn ask_panel<T: Default + Send, F>(&self, call: impl FnOnce() -> F) -> Result<T>
+    async fn ask_voter_group<T: Default + Send, F>(&self, call: impl FnOnce() -> F) -> Result<T>
     where
         F: Future<Output = plait_client::Result<T>> + Send + 'static,
     {
@@ -66,7 +66,7 @@ impl Volume {
         if !self.names.is_close_to_open() {
             return Ok(());
         }
-        let asking = self.ask_panel(|| self.session.await_closed(path));
+        let asking = self.ask_voter_group(|| self.session.await_closed(path));
         let (is_behind, above, _) = futures::join!(asking, self.catch_up_above(path), meanwhile);
         if is_behind? | above? {
             self.state.lock().cache.doubt(path);
@@ -88,7 +88,7 @@ impl Volume {
     }
 
     /// Comes before a change to the file at `path`. That would be void if a put had replaced the file, and no put
-    /// recalls a lease or tells a panel. So this also finds all that is published.
+    /// recalls a lease or tells a voter group. So this also finds all that is published.
     pub(in crate::volume) async fn catch_up_to_change(&self, path: &Path) -> Result<()> {
         if !self.names.is_close_to_open() || path.is_root() {
             return Ok(());
@@ -103,7 +103,7 @@ impl Volume {
 
     /// Ends other mounts' leases on the name, after an acknowledged change.
     async fn recall(&self, path: &Path, is_dir: bool, is_moved: bool) -> Result<()> {
-        self.ask_panel(|| self.session.recall(path, None, Recalled { is_dir, is_moved })).await
+        self.ask_voter_group(|| self.session.recall(path, None, Recalled { is_dir, is_moved })).await
     }
 
     /// Likewise for the bytes and attributes that have been queued for `path`.
@@ -122,7 +122,7 @@ impl Volume {
     /// Like [`Self::catch_up`], for the directories above `path`. True if earlier answers may lack a change to them.
     pub(super) async fn catch_up_above(&self, path: &Path) -> Result<bool> {
         let Some(top) = top_above(path) else { return Ok(false) };
-        let is_behind = self.ask_panel(|| self.session.await_closed(&top)).await?;
+        let is_behind = self.ask_voter_group(|| self.session.await_closed(&top)).await?;
         if is_behind {
             self.doubt_above(path);
         }
@@ -145,7 +145,8 @@ impl Volume {
             return Ok(false);
         }
         let key = entries_of(dir);
-        let is_behind = futures::join!(self.ask_panel(|| self.session.await_closed(&key)), meanwhile).0?;
+        let is_behind =
+            futures::join!(self.ask_voter_group(|| self.session.await_closed(&key)), meanwhile).0?;
         if is_behind {
             self.state.lock().cache.doubt_listing(dir);
         }
@@ -158,7 +159,7 @@ impl Volume {
         self.catch_up_unless_leased(&path, async {}).await
     }
 
-    /// Makes later answers show all that the site has acknowledged, since no panel knows the names in a directory.
+    /// Makes later answers show all that the site has acknowledged, since no voter group knows the names in a directory.
     pub(super) async fn catch_up_everywhere(&self) -> Result<()> {
         if self.names.is_close_to_open() {
             let last = self.drain().await;
@@ -172,7 +173,7 @@ impl Volume {
         Ok(())
     }
 
-    /// Comes before a file's rename. Without the panel's word only the whole site can tell
+    /// Comes before a file's rename. Without the voter group's word only the whole site can tell
     /// what others have closed.
     pub(super) async fn catch_up_unless_told(&self) -> Result<()> {
         if !self.names.is_close_to_open() {
@@ -185,13 +186,14 @@ impl Volume {
     /// answers that were fetched meanwhile may lack one.
     pub(in crate::volume) async fn meet_renames_at(&self, path: &Path) -> Result<bool> {
         let (session, name) = (self.session.clone(), path.clone());
-        let meeting = self.ask_panel(|| async move { session.meet_renames(&name).await });
+        let meeting = self.ask_voter_group(|| async move { session.meet_renames(&name).await });
         Ok(futures::try_join!(meeting, self.recall_queued(path))?.0)
     }
 
     /// Covers the writes that the session has taken so far.
     pub(in crate::volume) async fn announce(&self, path: &Path) -> Result<()> {
-        futures::try_join!(self.ask_panel(|| self.session.announce(path)), self.recall_queued(path)).map(drop)
+        futures::try_join!(self.ask_voter_group(|| self.session.announce(path)), self.recall_queued(path))
+            .map(drop)
     }
 
     /// Announces that the name has come or gone, by a write that is acknowledged.
@@ -201,12 +203,13 @@ impl Volume {
 
     /// Likewise, for a change that has recalled the leases itself.
     pub(super) async fn announce_to_listings(&self, path: &Path) -> Result<()> {
-        self.ask_panel(|| self.session.announce_acknowledged(&entries_of(&parent_of(path)))).await
+        self.ask_voter_group(|| self.session.announce_acknowledged(&entries_of(&parent_of(path)))).await
     }
 
     /// Announces a directory that has come or gone with all below it.
     pub(super) async fn announce_dir(&self, path: &Path) -> Result<()> {
-        let telling = self.ask_panel(|| self.session.announce(top_above(path).as_ref().unwrap_or(path)));
+        let telling =
+            self.ask_voter_group(|| self.session.announce(top_above(path).as_ref().unwrap_or(path)));
         futures::try_join!(telling, self.recall(path, true, true)).map(drop)
     }
 

@@ -88,7 +88,7 @@ impl Volume {
             let inodes = &mut self.state.lock().inodes;
             let branch = inodes.get(ino)?.stat.ties.branch;
             if stat.lineage.born == key && stat.ties.branch == branch {
-                inodes.add_twin(ino, stat.clone());
+                inodes.add_linked_name(ino, stat.clone());
                 inodes.get(ino)?.linked_at = key.map(|key| key.time);
             } else {
                 // Someone else has made the new name another file already.

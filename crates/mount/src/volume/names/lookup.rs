@@ -34,7 +34,7 @@ impl Volume {
         let missing = if name.len() > NAME { Errno::ENAMETOOLONG } else { Errno::ENOENT };
         let look = || self.look(&path, |_, _| ());
         // The kernel answers many calls from this alone, by the kind, the mode or the size. So it always asks. A claim
-        // shows that the name is free as surely as its panel's word would, and saves the create that trip.
+        // shows that the name is free as surely as its voter group's word would, and saves the create that trip.
         let creates = creates.filter(|_| self.cached(&path).flatten().is_none());
         let is_settled = creates == Some(Creation::Exclusive) && {
             self.catch_up_above(&path).await?;
@@ -47,7 +47,7 @@ impl Volume {
             // That may have shown that the directory has gone.
             self.child(parent, name, AccessFlags::X_OK).await?;
         }
-        if self.join_known_twin(&path).await? {
+        if self.join_known_linked_name(&path).await? {
             // It must cover the other names too.
             drop(_pin);
             _pin = self.pin_name(parent, name).await;

@@ -5,6 +5,7 @@ mod claims;
 mod closes;
 mod implicit;
 mod link;
+mod linked_names;
 mod listing;
 mod lookup;
 mod make;
@@ -13,7 +14,6 @@ mod remove;
 mod rename;
 mod successors;
 mod sweep;
-mod twins;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -112,13 +112,13 @@ impl Volume {
         let inode = inodes.get(ino).ok().filter(|inode| inode.is_named() || inode.stat.is_dir());
         inode
             .into_iter()
-            .flat_map(|it| [&it.stat].into_iter().chain(&it.twins))
+            .flat_map(|it| [&it.stat].into_iter().chain(&it.linked_names))
             .map(|it| it.path.clone())
             .collect()
     }
 
     /// The path, with the other names of the inode that is there.
-    fn with_twins(&self, path: Option<Path>) -> Vec<Path> {
+    fn with_linked_names(&self, path: Option<Path>) -> Vec<Path> {
         let ino = path.as_ref().and_then(|path| self.state.lock().inodes.at(path));
         ino.map_or_else(|| Vec::from_iter(path), |ino| self.names_of(ino))
     }
@@ -130,17 +130,18 @@ impl Volume {
 
     /// Likewise for whatever has `name` in `parent`.
     pub(in crate::volume) async fn pin_name(&self, parent: u64, name: &OsStr) -> Pin {
-        self.pin_found(false, || self.with_twins(self.path_in(parent, name))).await
+        self.pin_found(false, || self.with_linked_names(self.path_in(parent, name))).await
     }
 
     pub(super) async fn pin_path(&self, path: &Path) -> Pin {
-        self.pin_found(false, || self.with_twins(Some(path.clone()))).await
+        self.pin_found(false, || self.with_linked_names(Some(path.clone()))).await
     }
 
     /// For a change to these names, and to those of `ino`. No other call uses them meanwhile, or anything below them.
     pub(super) async fn pin_alone(&self, names: &[(u64, &OsStr)], ino: Option<u64>) -> Pin {
         let find = || {
-            let named = names.iter().flat_map(|&(parent, name)| self.with_twins(self.path_in(parent, name)));
+            let named =
+                names.iter().flat_map(|&(parent, name)| self.with_linked_names(self.path_in(parent, name)));
             named.chain(ino.into_iter().flat_map(|ino| self.names_of(ino))).collect()
         };
         self.pin_found(true, find).await

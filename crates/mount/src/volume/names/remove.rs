@@ -21,7 +21,7 @@ impl Volume {
 
     /// Keeps the bytes of an open or linked file that is about to lose its name. Nobody may write meanwhile.
     pub(super) async fn preserve(&self, path: &Path) -> Result<()> {
-        self.hand_to_twins(path).await?;
+        self.hand_to_linked_names(path).await?;
         let Some(ino) = self.open_at(path) else { return Ok(()) };
         // `ESTALE` means that someone else has taken the name from it already.
         self.version(ino).await.map(drop).or_else(|errno| ensure(errno == Errno::ESTALE, errno))

@@ -124,7 +124,7 @@ impl Volume {
             && inode.is_none_or(|it| {
                 !it.stat.is_dir()
                     && it.open.handles() == 0
-                    && it.twins.is_empty()
+                    && it.linked_names.is_empty()
                     && it.stat.ties.names().is_empty()
             })
     }

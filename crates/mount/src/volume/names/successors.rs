@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use plait_client::{Path, Session, Stat};
 use plait_model::OrderKey;
 use plait_model::late::Fate;
-use plait_model::tenure::NEVER;
+use plait_model::lifespan::NEVER;
 
 use crate::errors::{Result, errno};
 use crate::inodes::{Anchor, Inode, Link};

@@ -35,8 +35,8 @@ impl Volume {
     /// Refuses the file's further writes if someone else has ended it, unless that has cost none of those so far.
     pub(in crate::volume) async fn confirm(&self, ino: u64) -> Result<()> {
         let _pin = self.pin(ino).await;
-        self.reach_new_twins(ino).await?;
-        let is_parted = self.has_left_twin(ino).await?;
+        self.reach_new_linked_names(ino).await?;
+        let is_parted = self.has_left_linked_name(ino).await?;
         if is_parted {
             self.state.lock().inodes.detach_all(ino);
         }
@@ -63,7 +63,7 @@ impl Volume {
         let (last_write, may_end) = {
             let inodes = &mut self.state.lock().inodes;
             let inode = inodes.get(ino)?;
-            (inode.writes.last_write(), inode.writes.is_handed_over() && !inode.has_had_twins)
+            (inode.writes.last_write(), inode.writes.is_handed_over() && !inode.has_had_linked_names)
         };
         let Some((path, born, key)) = last_write else { return Ok(false) };
         let fate = self.session.fate(&path, born, Some(key)).await.map_err(errno)?;

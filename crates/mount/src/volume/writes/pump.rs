@@ -192,11 +192,11 @@ impl Volume {
             let inode = inode.filter(|inode| op.born.is_none() || !matches!(inode.link, Link::Stale));
             inode.and_then(|inode| inode.writes.refused()).or(fence.stops(&op))
         };
-        let Op { seq, path, witness, edit, born, twins, .. } = op;
+        let Op { seq, path, witness, edit, born, linked_names, .. } = op;
         let session = if matches!(witness, Witness::Nobody) { &self.session } else { series };
         let awaited = self.state.lock().writes.backlog.is_awaited(seq).then(|| session.awaited());
         let session = awaited.as_ref().unwrap_or(session);
-        let target = Target { path: path.clone(), born, twins };
+        let target = Target { path: path.clone(), born, linked_names };
         let mut sent = Sent { seq, target, witness, len: edit.len(), pending: None };
         if let Some(code) = stopped {
             let cause = std::io::Error::from_raw_os_error(code.code()).to_string().to_lowercase();
@@ -272,14 +272,14 @@ impl Volume {
             _ if target.names().any(|(_, born)| born == UNSTAMPED) => return Err(no_file()),
             Edit::Append(data) => (Amendment::Append { pieces }, data),
             Edit::WriteAt(offset, data) => (Amendment::WriteAt { offset, pieces }, data),
-            Edit::Patch(offset, data, stencil) => (Amendment::Patch { offset, pieces, stencil }, data),
+            Edit::Patch(offset, data, byte_mask) => (Amendment::Patch { offset, pieces, byte_mask }, data),
             Edit::Truncate(0) => (Amendment::TruncateToZero { seen: None }, nothing),
             Edit::Truncate(size) => (Amendment::Truncate { size }, nothing),
             Edit::SetAttrs { mode, mtime, meta } => (Amendment::SetAttrs { mode, mtime, meta }, nothing),
             Edit::Rewrite => (Amendment::Rewrite { seen: None }, nothing),
             Edit::Put(..) | Edit::Delete => return Err(no_file()),
         };
-        session.start_amending((path, born), &target.twins, amendment, data.into()).await
+        session.start_amending((path, born), &target.linked_names, amendment, data.into()).await
     }
 
     fn settle(&self, sent: &mut VecDeque<Sent>, outcome: plait_client::Result<()>) {

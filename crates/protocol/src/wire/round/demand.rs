@@ -20,9 +20,9 @@ pub enum Demand {
         id: RequestId,
         newest: Newest,
     },
-    /// To a lane's keeper: a call waits for a cut that takes the lane this far.
+    /// To a lane's primary: a call waits for a cut that takes the lane this far.
     Awaited(LaneId, Offset),
-    /// To the cutter: the keeper has sealed that much, and has sent its index entries.
+    /// To the cutter: the primary has sealed that much, and has sent its index entries.
     Fed(LaneId, Offset),
 }
 

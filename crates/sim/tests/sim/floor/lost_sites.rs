@@ -40,7 +40,7 @@ fn a_wiped_site_that_had_published_it_holds_the_floor_until_it_has_it_back() {
     });
 }
 
-/// The second site's rename is only in a keeper's memory at the first, and its author has been removed.
+/// The second site's rename is only in a primary's memory at the first, and its author has been removed.
 async fn orphaned_rename_finds_no_room(sim: &Sim) {
     let client = unaware_of_a_delete(sim).await;
     fill(sim, 0, Fullness::Wholly);

@@ -18,7 +18,7 @@ use plait_client::{Error, Reader};
 use plait_model::status::HoldCause;
 use plait_model::topology::MemberState;
 use plait_model::{SiteId, View, limits};
-use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::peer::{CutterCall, Message};
 use plait_protocol::wire::round::ToVoter;
 use plait_sim::{Crash, Effect, Fullness, World, node, noise};
 

@@ -1,4 +1,4 @@
-//! Sites that start below the bar.
+//! Sites that start below the prepared floor.
 
 use super::*;
 
@@ -42,7 +42,7 @@ fn a_new_site_that_nobody_hears_takes_writes_and_renames_once_it_is_heard() {
 }
 
 #[test]
-fn a_site_that_was_emptied_while_cut_off_has_the_bar_before_any_old_file() {
+fn a_site_that_was_emptied_while_cut_off_has_the_prepared_floor_before_any_old_file() {
     case(&[BRIEF, BRIEF], async |sim| {
         publish(sim, node(0, 0), "f", "v1").await;
         publish(sim, node(0, 1), "f", "v2").await;
@@ -54,7 +54,8 @@ fn a_site_that_was_emptied_while_cut_off_has_the_bar_before_any_old_file() {
         sim.sleep(AGES).await;
         let slow = sim.world().lose(|_, _, message| match message {
             Message::Shipped { run, .. } => run.lane.author() == node(0, 1),
-            Message::Errand { errand: Errand::Floor(_), .. } | Message::ToVoter(ToVoter::Survey(_)) => true,
+            Message::CutterCall { cutter_call: CutterCall::Floor(_), .. }
+            | Message::ToVoter(ToVoter::Survey(_)) => true,
             _ => false,
         });
         sim.world().heal(apart);
@@ -81,8 +82,8 @@ fn a_new_site_whose_source_is_destroyed_before_any_word_starts_empty() {
         sim.retire(SiteId(0)).await;
         sim.sleep(SOON).await;
         let status = sim.status_of(SiteId(1)).await.unwrap();
-        let has_bar = !sim.world().node(node(1, 0)).unwrap().bar().lanes.is_empty();
-        assert!(!has_bar || !(status.caught_up || status.missing.is_empty()), "{status:?}");
+        let has_prepared_floor = !sim.world().node(node(1, 0)).unwrap().prepared_floor().lanes.is_empty();
+        assert!(!has_prepared_floor || !(status.caught_up || status.missing.is_empty()), "{status:?}");
         sim.declare_lost(&status).await;
         assert_eq!(read(sim, node(1, 0), "f").await, None);
         publish(sim, node(1, 0), "g", "new").await;
@@ -91,13 +92,16 @@ fn a_new_site_whose_source_is_destroyed_before_any_word_starts_empty() {
 }
 
 #[test]
-fn a_new_site_whose_source_is_destroyed_lists_what_it_lacks_of_the_bar() {
+fn a_new_site_whose_source_is_destroyed_lists_what_it_lacks_of_the_prepared_floor() {
     case(&[BRIEF], async |sim| {
         publish(sim, node(0, 0), "f", "bytes").await;
         floor_passes(sim, node(0, 0)).await;
         stop_pulling(sim, |_| true);
         sim.add_site(BRIEF).await;
-        assert!(sim.comes_true(SOON, |world| !world.node(node(1, 0)).unwrap().bar().lanes.is_empty()).await);
+        assert!(
+            sim.comes_true(SOON, |world| !world.node(node(1, 0)).unwrap().prepared_floor().lanes.is_empty())
+                .await
+        );
         sim.world().destroy_site(SiteId(0));
         sim.retire(SiteId(0)).await;
         sim.sleep(SOON).await;

@@ -27,7 +27,7 @@ async fn flushed_rename_outlives_its_site(sim: &Sim, renamer: &Client, faults: &
 
 /// No site hears another's floor.
 fn lose_accounts(sim: &Sim) -> u64 {
-    sim.world().lose(|_, _, it| matches!(it, Message::Errand { errand: Errand::Floor(_), .. }))
+    sim.world().lose(|_, _, it| matches!(it, Message::CutterCall { cutter_call: CutterCall::Floor(_), .. }))
 }
 
 #[test]

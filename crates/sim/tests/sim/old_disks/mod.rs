@@ -17,7 +17,7 @@ use std::rc::Rc;
 
 use plait_model::SiteId;
 use plait_protocol::wire::floor::Account;
-use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::peer::{CutterCall, Message};
 use plait_protocol::wire::round::ToVoter;
 use plait_protocol::wire::sweep::Sweep;
 use plait_sim::{Crash, Disk, node, noise};

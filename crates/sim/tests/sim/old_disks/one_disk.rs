@@ -108,13 +108,13 @@ fn a_hopeless_one_stays_unshown_whenever_the_node_loses_power_again() {
 }
 
 #[test]
-fn a_copy_shows_with_its_bytes_when_the_site_has_promised_a_bar_that_is_not_yet_the_floor() {
+fn a_copy_shows_with_its_bytes_when_the_site_has_promised_a_prepared_floor_that_is_not_yet_the_floor() {
     comes_after_a_promise(false);
 }
 
 /// The other site may prune by that promise before it has the rename.
 #[test]
-fn a_rename_does_not_show_when_the_site_has_promised_a_bar_that_is_not_yet_the_floor() {
+fn a_rename_does_not_show_when_the_site_has_promised_a_prepared_floor_that_is_not_yet_the_floor() {
     comes_after_a_promise(true);
 }
 
@@ -127,13 +127,20 @@ fn comes_after_a_promise(renames: bool) {
         let (seen, late) = (promised.clone(), Rc::new(Cell::new(Vec::new())));
         let passed_on = late.clone();
         lost.push(sim.world().lose(move |from, to, message| {
-            let Message::Errand { errand: Errand::Floor(account), .. } = message else { return false };
+            let Message::CutterCall { cutter_call: CutterCall::Floor(account), .. } = message else {
+                return false;
+            };
             if from.site == SiteId(0) {
-                seen.set(account.promise.clone().map(|promise| (from, to, message.clone(), promise.bar)));
+                seen.set(
+                    account
+                        .promise
+                        .clone()
+                        .map(|promise| (from, to, message.clone(), promise.prepared_floor)),
+                );
             }
-            let errand = Errand::Floor(Box::new(Account { promise: None, ..*account.clone() }));
+            let cutter_call = CutterCall::Floor(Box::new(Account { promise: None, ..*account.clone() }));
             let mut all = passed_on.take();
-            all.push((from, to, Message::Errand { from, forwarded: false, errand }));
+            all.push((from, to, Message::CutterCall { from, forwarded: false, cutter_call }));
             passed_on.set(all);
             true
         }));
@@ -207,16 +214,16 @@ fn an_old_disks_copy_of_a_destroyed_sites_rename_leaves_its_target_whole() {
         sim.sleep(ms(100)).await;
         sim.world().destroy_site(SiteId(1));
         let mut disks = back_up(sim, 0).into_iter().zip(before);
-        let ((keeper, disk), _) = disks.find(|(now, before)| stored(now) > *before).unwrap();
-        restart_with(sim, keeper, None);
+        let ((primary, disk), _) = disks.find(|(now, before)| stored(now) > *before).unwrap();
+        restart_with(sim, primary, None);
         sim.world().heal([unsealed]);
         lose_second_site(sim).await;
         space_is_freed(sim, HOME).await;
-        restart_with(sim, keeper, Some(disk));
+        restart_with(sim, primary, Some(disk));
         sim.sleep(SOON).await;
         space_is_freed(sim, HOME).await;
         // Of the first node's lanes, only it and its partner had a copy.
-        let expected = if keeper == node(0, 2) { "good" } else { "bytes" };
+        let expected = if primary == node(0, 2) { "good" } else { "bytes" };
         assert_eq!(read(sim, HOME, "g").await.unwrap(), expected);
     });
 }

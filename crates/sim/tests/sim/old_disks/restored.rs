@@ -166,7 +166,7 @@ fn a_majority_of_old_disks_keeps_what_it_renames_when_the_newer_one_returns() {
 
 /// With this window the nodes are surveyed only every 5 s.
 #[test]
-fn a_site_that_was_wrongly_vouched_for_gives_no_more_views_once_it_hears_the_bar() {
+fn a_site_that_was_wrongly_vouched_for_gives_no_more_views_once_it_hears_the_prepared_floor() {
     for pause in [0, 1700, 3400] {
         case(&[Shape { retention: ms(80_000), ..THREE }; 2], async move |sim| {
             publish(sim, node(0, 0), "f", "v1").await;

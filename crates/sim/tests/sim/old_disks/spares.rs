@@ -41,7 +41,7 @@ fn a_partners_stalls_cost_little_time_and_leave_no_trace() {
         let watching = sim.world().lose(|_, _, message| {
             if let Message::ToVoter(ToVoter::Directory { news, .. }) = message {
                 let cards = news.listings.iter().filter(|(node, _)| *node == THIRD);
-                let mut lanes = cards.flat_map(|(_, listing)| listing.card.holdings.keys());
+                let mut lanes = cards.flat_map(|(_, listing)| listing.node_report.holdings.keys());
                 assert!(lanes.all(|it: &LaneId| it.author() != AUTHOR), "a spare copy is in the directory");
             }
             false

@@ -9,7 +9,7 @@ use crate::restarts::restart_site;
 const FAR: NodeId = node(1, 0);
 
 /// The second site's disks, which have the record of "f" without its bytes, and all of "g".
-async fn disks_with_a_hollow_file(sim: &Sim) -> Vec<(NodeId, Disk)> {
+async fn disks_with_a_metadata_only_file(sim: &Sim) -> Vec<(NodeId, Disk)> {
     let writer = open(sim, HOME).await;
     writer.put("g", "good").await.unwrap();
     writer.flush(SOON).await.unwrap();
@@ -44,7 +44,7 @@ async fn rename_after_vouching(sim: &Sim, disks: Vec<(NodeId, Disk)>) {
 #[test]
 fn a_vouched_site_publishes_no_rename_of_freed_bytes() {
     case(&[BRIEF, BRIEF], async |sim| {
-        let disks = disks_with_a_hollow_file(sim).await;
+        let disks = disks_with_a_metadata_only_file(sim).await;
         delete(sim, HOME, "f").await;
         space_is_freed(sim, HOME).await;
         rename_after_vouching(sim, disks).await;
@@ -61,7 +61,7 @@ fn a_vouched_site_publishes_no_rename_of_freed_bytes() {
 fn nor_once_the_site_that_freed_them_is_retired_unheard() {
     for has_successor in [false, true] {
         case(&[BRIEF, BRIEF], async move |sim| {
-            let disks = disks_with_a_hollow_file(sim).await;
+            let disks = disks_with_a_metadata_only_file(sim).await;
             delete(sim, HOME, "f").await;
             space_is_freed(sim, HOME).await;
             rename_while_apart(sim, disks).await;
@@ -84,7 +84,7 @@ fn nor_once_the_site_that_freed_them_is_retired_unheard() {
 #[test]
 fn its_rename_of_bytes_that_another_site_has_shows_once_that_is_heard() {
     case(&[BRIEF, BRIEF], async |sim| {
-        rename_after_vouching(sim, disks_with_a_hollow_file(sim).await).await;
+        rename_after_vouching(sim, disks_with_a_metadata_only_file(sim).await).await;
         for reader in [HOME, FAR] {
             assert_eq!(read(sim, reader, "g").await.unwrap(), "bytes");
         }

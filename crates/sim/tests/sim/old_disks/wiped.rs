@@ -61,7 +61,7 @@ fn one_old_disk_brings_no_rename_over_a_file_without_its_bytes() {
     assert!(HELD.get() > 0, "every disk with the rename had its bytes too");
 }
 
-/// No other disk has a later cut, so only the first site can tell that this one is forsaken. It may be out of reach at first.
+/// No other disk has a later cut, so only the first site can tell that this one is superseded. It may be out of reach at first.
 #[test]
 fn nor_does_an_old_disk_beside_empty_ones() {
     for (disk, is_cut_off) in (0..3).flat_map(|disk| [(disk, false), (disk, true)]) {
@@ -114,8 +114,8 @@ fn a_published_rename_that_comes_back_without_its_bytes_is_reported_and_holds_no
 /// Runs `script` on three sites, after each disk in turn has brought such a rename back to the second. It says
 /// whether that disk left the rename without its bytes, which at least one must.
 fn after_a_rename_came_back(searches_end: bool, script: impl AsyncFn(&Sim) -> bool + Copy + 'static) {
-    thread_local!(static HOLLOW: Cell<u32> = const { Cell::new(0) });
-    HOLLOW.set(0);
+    thread_local!(static METADATA_ONLY: Cell<u32> = const { Cell::new(0) });
+    METADATA_ONLY.set(0);
     for disk in 0..3 {
         unsettled_case(&[BRIEF, Shape { remote_copies: 1, ..BRIEF }, BRIEF], async move |sim| {
             let disks = disks_from_before_a_wipe(sim).await;
@@ -126,11 +126,11 @@ fn after_a_rename_came_back(searches_end: bool, script: impl AsyncFn(&Sim) -> bo
             sim.sleep(AGES).await;
             sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
             sim.sleep(SOON).await;
-            let is_hollow = script(sim).await;
-            HOLLOW.set(HOLLOW.get() + u32::from(is_hollow));
+            let is_metadata_only = script(sim).await;
+            METADATA_ONLY.set(METADATA_ONLY.get() + u32::from(is_metadata_only));
         });
     }
-    assert!(HOLLOW.get() > 0, "every disk with the rename had its bytes too");
+    assert!(METADATA_ONLY.get() > 0, "every disk with the rename had its bytes too");
 }
 
 async fn flush_a_write(sim: &Sim) -> plait_client::Result<()> {

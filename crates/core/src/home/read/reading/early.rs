@@ -1,4 +1,4 @@
-//! The view of an early read: the published cut, joined with the site's outlook and with the session's last
+//! The view of an early read: the published cut, joined with the site's remote cut and with the session's last
 //! early cut. No node keeps early cuts in order, so it is the session's own that keeps it from going back.
 
 use std::sync::Arc;
@@ -61,7 +61,7 @@ impl Reading {
         }
         let Some((name, published)) = &cx.cuts().published else { return false };
         let is_too_soon = *least == EarlyCut::default()
-            && !cx.lookout().is_current()
+            && !cx.early_demand().is_current()
             && cx.now() < self.since + FIRST_VIEW_WAIT;
         if is_too_soon
             || !cx.floor().is_readable()
@@ -71,8 +71,10 @@ impl Reading {
             return false;
         }
         cut.join(published);
-        if let Some(outlook) = cx.lookout().outlook.as_ref().filter(|it| !is_stranded(cx, &it.ready)) {
-            cut.join(outlook.ready.assume_arrived());
+        if let Some(remote_cut) =
+            cx.early_demand().remote_cut.as_ref().filter(|it| !is_stranded(cx, &it.ready))
+        {
+            cut.join(remote_cut.ready.assume_arrived());
         }
         let unpublished: Vec<_> =
             self.basis.own.iter().copied().filter(|&own| !published.contains(own)).collect();

@@ -17,11 +17,11 @@ use crate::state::context::Context;
 impl Reading {
     /// Why it cannot go on, if the floor has passed its view. Any earlier cut will do.
     pub fn expiry(&self, cx: &Context) -> Option<Error> {
-        let pledge @ Pledge { bar, retained, history } = &cx.floor().pledge;
+        let pledge @ Pledge { prepared_floor, retained, history } = &cx.floor().pledge;
         let is_gone = |view| !pledge.keeps(&self.container, view);
         match (&self.at, &self.read) {
             _ if self.is_of_the_past() => self.expiry_of_the_past(cx),
-            (At::Pinned(view), Read::Nothing) => (!view.cut.covers(bar)
+            (At::Pinned(view), Read::Nothing) => (!view.cut.covers(prepared_floor)
                 && !retained.is_snapshot(&self.container, view)
                 && !history.leased.keeps(&self.container, &view.cut))
             .then(|| cx.floor().expired("the view")),
@@ -48,8 +48,9 @@ impl Reading {
             self.reach = Some(cx.floor().pledge.history.reach.clone());
         }
         if let Read::Growth { since: Some(since), from: Some(from), .. } = &self.read {
-            let bar = &cx.floor().pledge.bar;
-            self.bar = (from.has_ended && !since.covers(bar)).then(|| bar.clone());
+            let prepared_floor = &cx.floor().pledge.prepared_floor;
+            self.prepared_floor =
+                (from.has_ended && !since.covers(prepared_floor)).then(|| prepared_floor.clone());
         }
         if let Some(least) = self.early.as_ref().map(Sighting::least) {
             return self.choose_early_view(cx, voter, &least);

@@ -1,0 +1,102 @@
+//! Decides how far back the site's history reaches, from the time that passes and from what its nodes propose.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::history::{History, Leased, Reach, times};
+use plait_model::status::FloorStatus;
+use plait_model::{Cut, NodeId};
+use plait_protocol::Now;
+use plait_protocol::wire::floor::HistoryProposedFloor;
+
+use crate::state::context::Context;
+
+/// The nodes store the time that has passed this often in one length of history, so a restart loses little of it.
+const SAVES: u32 = 16;
+
+pub struct HistoryLimiter {
+    /// That of the last revision, with its floor and when it was made.
+    last: (Arc<History>, Arc<Cut>, Now),
+    /// Each node's length, and the bytes that it keeps.
+    nodes: BTreeMap<NodeId, (Duration, u64)>,
+    /// What the disks have asked for since.
+    room: Reach,
+    /// Each counts for a lease's term, in which its session can move to another node.
+    leased: VecDeque<(Now, Leased)>,
+}
+
+impl HistoryLimiter {
+    pub fn new(cx: &Context) -> Self {
+        let (pledge, revised) = (&cx.floor().pledge, cx.floor().revised.unwrap_or(cx.now()));
+        Self {
+            last: (pledge.history.clone(), pledge.retained.floor.clone(), revised),
+            nodes: BTreeMap::new(),
+            room: Reach::default(),
+            leased: [(cx.now(), pledge.history.leased.clone())].into(),
+        }
+    }
+
+    pub fn wished(
+        &mut self,
+        cx: &Context,
+        node: NodeId,
+        HistoryProposedFloor { length, bytes, reach, leased }: HistoryProposedFloor,
+    ) {
+        self.nodes.insert(node, (length, bytes));
+        self.room.join(&reach);
+        // A disk that is full now says nothing of what is written later.
+        self.room.limit(cx.cuts().known.time);
+        while self.leased.pop_front_if(|(at, _)| cx.now() > *at + cx.floor().lease_term()).is_some() {}
+        self.leased.extend(Some((cx.now(), leased)).filter(|(_, leased)| !leased.0.is_empty()));
+    }
+
+    /// The longest of the site's nodes. Nothing ages until one has been heard.
+    fn length(&self, cx: &Context) -> Option<Duration> {
+        cx.members().filter_map(|node| Some(self.nodes.get(&node)?.0)).max()
+    }
+
+    fn at(&self, cx: &Context, floor: &Cut) -> History {
+        let (last, last_floor, made) = &self.last;
+        let (mut history, mut room) = (History::clone(last), self.room.clone());
+        let length = self.length(cx).unwrap_or(Duration::MAX);
+        history.advance(cx.now() - *made, floor.time, length, &cx.policy().history);
+        room.limit(floor.time);
+        Arc::make_mut(&mut history.reach).join(&room);
+        history.leased = Leased::default();
+        let leased = self.leased.iter().flat_map(|(_, leased)| &leased.0);
+        leased
+            .filter(|(_, cut)| !cut.covers(floor))
+            .for_each(|(container, cut)| history.leased.add(container, cut));
+        history.leased.follow(&last.leased, last_floor);
+        history
+    }
+
+    /// Whether it calls for a revision, though the floor has not moved.
+    pub fn has_news(&self, cx: &Context) -> bool {
+        let ((last, floor, made), Some(length)) = (&self.last, self.length(cx)) else { return false };
+        let (next, longest) = (self.at(cx, floor), cx.policy().history.longest(length));
+        let is_ageing = last.marks.last().is_some_and(|&(age, _)| age < longest);
+        next.reach != last.reach
+            || next.leased != last.leased
+            || (is_ageing && cx.now() - *made > longest / SAVES)
+    }
+
+    pub fn describe(&self, cx: &Context) -> FloorStatus {
+        let reach = &self.last.0.reach;
+        let since = reach.containers.values().fold(reach.all, |latest, &time| latest.max(time));
+        FloorStatus {
+            history_s: self.length(cx).unwrap_or(cx.floor().history).as_secs_f64(),
+            history_since: (since > 0).then(|| times::format(since)),
+            history_bytes: cx.members().filter_map(|node| Some(self.nodes.get(&node)?.1)).sum(),
+            ..FloorStatus::default()
+        }
+    }
+
+    /// The history of a new revision.
+    pub fn advance(&mut self, cx: &Context, floor: &Arc<Cut>) -> Arc<History> {
+        self.last = (self.at(cx, floor).into(), floor.clone(), cx.now());
+        self.room = Reach::default();
+        self.last.0.clone()
+    }
+}

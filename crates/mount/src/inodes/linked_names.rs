@@ -1,0 +1,37 @@
+//! Takes in what one view shows of all the names of a hard link.
+
+use plait_client::{Path, Stat};
+
+use super::Inodes;
+use super::table::{is_still_linked, is_taken_over, update};
+
+impl Inodes {
+    /// `found` has what is at each of the inode's names. It is read by one that has the most changes.
+    pub fn observe_all(&mut self, ino: u64, found: &[(Path, Option<Stat>)]) {
+        let Ok(inode) = self.get(ino) else { return };
+        let (is_being_written, mut is_taken) = (inode.open.writers() > 0, false);
+        let (mut linked, mut others) = (Vec::new(), Vec::new());
+        for (path, now) in found {
+            match inode.name_mut(path).zip(now.as_ref()).filter(|(old, now)| is_still_linked(old, now)) {
+                Some((old, now)) => {
+                    // A rewrite of the mount's own may be newer than the view.
+                    is_taken |= now.lineage.rewritten >= old.lineage.rewritten && is_taken_over(old, now);
+                    update(old, now, is_being_written);
+                    linked.push(now);
+                }
+                None => others.push((path, now.as_ref())),
+            }
+        }
+        if is_taken {
+            inode.open.note_takeover();
+        }
+        let rank = |name: &&Stat| (name.history().writes, name.path == inode.stat.path);
+        if let Some(fullest) = linked.into_iter().max_by_key(rank)
+            && let Some(linked_name) =
+                inode.linked_names.iter_mut().find(|linked_name| linked_name.path == fullest.path)
+        {
+            std::mem::swap(&mut inode.stat, linked_name);
+        }
+        others.into_iter().for_each(|(path, now)| self.observe(ino, path, now));
+    }
+}

@@ -1,0 +1,278 @@
+//! The names of a hard link are files of their own at the site, and each [lists](plait_model::ties) the others.
+//!
+//! The mount makes them one inode, and a change is one operation on all its names. A name that has missed one, because
+//! the writer did not know of it, is caught up by the next mount that changes the file, saves it or removes a name.
+
+use fuser::Errno;
+use futures::future::try_join_all;
+use plait_client::{Path, Stat, are_all_names, are_level};
+use plait_model::ties::Relisting;
+
+use crate::backlog::Seq;
+use crate::errors::{Result, ensure, errno, warn};
+use crate::inodes::{Inode, Inodes, is_still_linked};
+use crate::volume::Volume;
+
+/// How often the names are looked at, while others' writes pass some by. The last of those writers catches them up.
+const ATTEMPTS: usize = 4;
+
+impl Volume {
+    /// Comes before a change, which goes to all names that the inode has. Gives it those that are one file with it.
+    pub(in crate::volume) async fn check_linked_names(&self, ino: u64, empties: bool) -> Result<()> {
+        self.gather_linked_names(ino, empties, |names| {
+            if are_all_names(names, self.state.lock().inodes.get(ino)?.unlinked) {
+                return Ok(());
+            }
+            warn(format!(
+                "{:?} has had too many hard links to be changed; replace it with a copy",
+                names[0].path
+            ));
+            Err(Errno::EMLINK)
+        })
+        .await
+    }
+
+    /// Follows writes, which have missed the names that others have given the file since it was opened.
+    pub(in crate::volume) async fn reach_new_linked_names(&self, ino: u64) -> Result<()> {
+        let gathering = self.gather_linked_names(ino, false, |names| {
+            names.retain(|name| self.open_at(&name.path).is_none_or(|open| open == ino));
+            Ok(())
+        });
+        gathering.await.or_else(|errno| ensure(errno == Errno::ESTALE, errno))
+    }
+
+    /// Catches up all of the file's names, and gives the inode those that `choose` leaves.
+    async fn gather_linked_names(
+        &self,
+        ino: u64,
+        empties: bool,
+        choose: impl Fn(&mut Vec<Stat>) -> Result<()>,
+    ) -> Result<()> {
+        loop {
+            // A write can still merge into one that has not been sent.
+            let written = self.writes.progress().sent;
+            let mut names = self.level_linked_names(ino).await?;
+            choose(&mut names)?;
+            if !self.add_linked_names(ino, names, empties, written).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Comes before the removal of a name, which may be the only one that has all of the file's writes.
+    pub(super) async fn hand_to_linked_names(&self, path: &Path) -> Result<()> {
+        let (ino, own, mut others) = {
+            let inodes = &self.state.lock().inodes;
+            let own = inodes.stat_at(path).filter(|own| !own.ties.names().is_empty());
+            let Some((ino, own)) = inodes.at(path).zip(own) else { return Ok(()) };
+            let others: Vec<_> = own.ties.names().iter().map(|name| inodes.stat_at(name).cloned()).collect();
+            (ino, own.clone(), others)
+        };
+        let seem_level = |others: &[Option<Stat>]| {
+            let links = others.iter().flatten().filter(|other| other.is_link_of(&own));
+            let links = links.filter(|other| other.history().since == own.history().since);
+            are_level(&links.chain([&own]).cloned().collect::<Vec<_>>())
+        };
+        if !others.iter().all(|it| it.as_ref().is_some_and(|it| it.is_link_of(&own))) || !seem_level(&others)
+        {
+            others = self.session.latest().stat_many(own.ties.names()).await.map_err(errno)?;
+        }
+        if seem_level(&others) {
+            return Ok(());
+        }
+        // A full site must let files go.
+        let is_full = |errno| errno == Errno::ENOSPC || errno == Errno::EDQUOT;
+        self.level_linked_names(ino).await.map(drop).or_else(|errno| ensure(is_full(errno), errno))
+    }
+
+    /// Follows the removal of a name. If the file had too many to list, and this mount has removed all but one, it tells that one.
+    pub(super) async fn clear_list(&self, ino: Option<u64>) {
+        let is_last = |inode: &mut Inode| inode.unlinked > 0 && inode.links() == 1;
+        let Some(ino) = ino.filter(|&ino| self.state.lock().inodes.get(ino).is_ok_and(is_last)) else {
+            return;
+        };
+        let clear = async {
+            let _pin = self.pin(ino).await;
+            let names = self.level_linked_names(ino).await?;
+            let unlinked = self.state.lock().inodes.get(ino)?.unlinked;
+            let [last @ Stat { path, .. }] = &names[..] else { return Ok(()) };
+            let Some(born) = last.lineage.born.filter(|_| are_all_names(&names, unlinked)) else {
+                return Ok(());
+            };
+            self.state.lock().inodes.get(ino)?.unlinked = 0;
+            let change =
+                Relisting { gone: last.ties.clone(), ..Relisting::default() }.to_change().to_file(born);
+            self.session.start_change(path, change).await.map_err(errno)?.await.map_err(errno)?;
+            self.state.lock().cache.doubt(path);
+            self.announce(path).await
+        };
+        // If it fails, changes of the file stay refused.
+        _ = clear.await;
+    }
+
+    /// Finds all the names of a linked file, and catches up those that lack writes. Nothing for any other file.
+    async fn level_linked_names(&self, ino: u64) -> Result<Vec<Stat>> {
+        let (mut names, mut asked) = (Vec::<Stat>::new(), Vec::new());
+        for _ in 0..ATTEMPTS {
+            let node = self.node_or_last(ino).await?;
+            if node.links == 0 || (node.links == 1 && node.stat.ties.names().is_empty()) {
+                return Ok(Vec::new());
+            }
+            asked.extend(self.linked_names_of(ino)?);
+            asked.extend(node.stat.ties.names().iter().chain([&node.stat.path]).cloned());
+            asked.extend(names.iter().map(|name| name.path.clone()));
+            asked.sort_unstable();
+            asked.dedup();
+            try_join_all(asked.iter().map(|name| self.catch_up(name, async {})).collect::<Vec<_>>()).await?;
+            self.await_writes_to(&asked).await;
+            let view = self.session.view().await.map_err(errno)?;
+            names = view.hard_links(&node.stat.path, &asked).await.map_err(errno)?;
+            if !names.first().is_some_and(|own| is_still_linked(&node.stat, own)) {
+                self.state.lock().cache.doubt(&node.stat.path);
+                names.clear();
+            } else if names.iter().all(|name| asked.binary_search(&name.path).is_ok()) {
+                let changed = self.session.level(&view, &mut names).await.map_err(errno)?;
+                changed.iter().for_each(|name| self.state.lock().cache.doubt(name));
+                try_join_all(changed.iter().map(|name| self.announce(name)).collect::<Vec<_>>()).await?;
+                if changed.is_empty() {
+                    break;
+                }
+            }
+        }
+        Ok(names)
+    }
+
+    async fn await_writes_to(&self, names: &[Path]) {
+        let written = names.iter().map(|name| self.state.lock().cache.written(name)).max();
+        self.acknowledged(written.unwrap_or(0)).await;
+    }
+
+    /// Brings all of the inode's names up to date by one view, and gives what is at each.
+    pub(in crate::volume) async fn look_at_all_names(&self, ino: u64) -> Result<Vec<(Path, Option<Stat>)>> {
+        // The mount makes no name this long, so the turn is the inode's own.
+        let all_names = Path::file(format!("{ino:0>256}")).expect("it is a path");
+        let _turn = self.turns.take(&all_names).await;
+        let paths: Vec<_> =
+            self.state.lock().inodes.get(ino)?.names().map(|name| name.path.clone()).collect();
+        self.await_writes_to(&paths).await;
+        let found = self.session.latest().stat_many(&paths).await.map_err(errno)?;
+        let found: Vec<_> = paths.into_iter().zip(found).collect();
+        self.state.lock().inodes.observe_all(ino, &found);
+        Ok(found)
+    }
+
+    /// `ESTALE` if the file's name has gone to another of its inodes, where the kernel finds it at the next try.
+    /// True if a new name may lack writes, because more have followed those up to `written`.
+    async fn add_linked_names(
+        &self,
+        ino: u64,
+        names: Vec<Stat>,
+        empties: bool,
+        written: Seq,
+    ) -> Result<bool> {
+        let Some(Stat { path, .. }) = names.first() else { return Ok(false) };
+        let mut is_uneven = false;
+        let (stays, is_current) = {
+            let inodes = &mut self.state.lock().inodes;
+            // Another call may have gathered the names first.
+            ensure(inodes.get(ino)?.is_named(), Errno::ESTALE)?;
+            // Programs that have the file open must see the change, so theirs is the inode that stays.
+            let mut open: Vec<_> = names.iter().filter_map(|name| inodes.at(&name.path)).collect();
+            open.retain(|&ino| inodes.get(ino).is_ok_and(|inode| inode.open.handles() > 0));
+            let stays = open.first().copied().unwrap_or(ino);
+            if open.iter().any(|&other| other != stays) {
+                warn(format!("{path:?} cannot be changed while several of its names are open"));
+                return Err(Errno::EBUSY);
+            } else if empties && stays != ino {
+                // `cp` has seen two inodes, and is about to read the one that this would empty.
+                warn(format!("{path:?} cannot be emptied while another of its names is open"));
+                return Err(Errno::EBUSY);
+            }
+            for name in &names {
+                // It may have been removed and linked again.
+                let is_known = inodes.stat_at(&name.path).is_some_and(|known| is_still_linked(known, name));
+                if inodes.at(&name.path) != Some(stays) || !is_known {
+                    inodes.add_linked_name(stays, name.clone());
+                    is_uneven = stays == ino && inodes.get(ino)?.writes.written() > written;
+                }
+            }
+            inodes.get(stays)?.is_uneven = is_uneven;
+            let is_current = inodes.get(stays)?.links() as usize == names.len()
+                && names.iter().all(|name| inodes.stat_at(&name.path) == Some(name));
+            (stays, is_current)
+        };
+        if !is_current {
+            self.look_at_all_names(stays).await?;
+        }
+        ensure(stays == ino, Errno::ESTALE).map(|()| is_uneven)
+    }
+
+    /// Gives a name that is looked up to the inode of one that it lists. Programs such as `cp` must see that they are one file.
+    pub(super) async fn join_known_linked_name(&self, path: &Path) -> Result<bool> {
+        let is_free = |inodes: &mut Inodes| {
+            let own = inodes.at(path).and_then(|ino| inodes.get(ino).ok());
+            own.is_none_or(|inode| inode.open.handles() == 0 && inode.linked_names.is_empty())
+        };
+        let likely = |inodes: &mut Inodes, found: Option<Stat>| {
+            let Some(own) = found.filter(|own| !own.ties.names().is_empty() && is_free(inodes)) else {
+                return Vec::new();
+            };
+            let known = own.ties.names().iter().filter_map(|name| inodes.stat_at(name));
+            known
+                .filter(|it| it.is_akin_to(&own) && it.ties.branch == own.ties.branch)
+                .map(|it| it.path.clone())
+                .collect()
+        };
+        for other in self.look(path, likely).await? {
+            let both = [path.clone(), other];
+            self.await_writes_to(&both).await;
+            let found = self.session.latest().stat_many(&both).await.map_err(errno)?;
+            let inodes = &mut self.state.lock().inodes;
+            if let [Some(own), Some(linked_name)] = &found[..]
+                && own.is_link_of(linked_name)
+                && own.history() == linked_name.history()
+                && inodes.stat_at(&linked_name.path).is_some_and(|known| is_still_linked(known, linked_name))
+                && let Some(ino) = inodes.at(&linked_name.path).filter(|_| is_free(inodes))
+            {
+                inodes.add_linked_name(ino, own.clone());
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Makes the next look at the inode show what other mounts have closed under any of its names.
+    pub(in crate::volume) async fn catch_up_names(&self, ino: u64) -> Result<()> {
+        self.catch_up_inode(ino).await?;
+        self.check_linked_names(ino, false).await
+    }
+
+    /// Whether someone else has renamed one of the names of a linked file, without its last write.
+    pub(in crate::volume) async fn has_left_linked_name(&self, ino: u64) -> Result<bool> {
+        let (names, write) = {
+            let inodes = &mut self.state.lock().inodes;
+            let inode = inodes.get(ino)?;
+            let Some((.., write)) = inode.writes.last_write() else { return Ok(false) };
+            let linked_names = inode
+                .linked_names
+                .iter()
+                .filter_map(|linked_name| Some((linked_name.path.clone(), linked_name.lineage.born?)));
+            (linked_names.chain(inode.taken.clone()).collect::<Vec<_>>(), write)
+        };
+        let asks: Vec<_> =
+            names.iter().map(|(path, born)| self.session.was_left(path, *born, write)).collect();
+        Ok(try_join_all(asks).await.map_err(errno)?.contains(&true))
+    }
+
+    pub(in crate::volume) fn linked_names_of(&self, ino: u64) -> Result<Vec<Path>> {
+        Ok(self
+            .state
+            .lock()
+            .inodes
+            .get(ino)?
+            .linked_names
+            .iter()
+            .map(|linked_name| linked_name.path.clone())
+            .collect())
+    }
+}
