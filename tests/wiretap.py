@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import os
 import re
 import ssl
 import threading
+from pathlib import Path
 
 
 def _context(protocol, key):
@@ -17,8 +19,10 @@ def _context(protocol, key):
 def on_disk(cluster, site, *words):
     """Those of the words that some file of the site's nodes has, their logs included."""
     found = set()
-    for file in cluster.dir.glob(f"{site}-*/**/*"):
-        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+    # Unlike a recursive glob, a walk passes over a folder that a node deletes meanwhile.
+    folders = (folder for node in cluster.dir.glob(f"{site}-*") for folder in os.walk(node))
+    for file in (Path(folder, name) for folder, _, names in folders for name in names):
+        with contextlib.suppress(FileNotFoundError):
             data = file.read_bytes()
             found |= {word for word in words if word in data}
     return found
