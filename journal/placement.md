@@ -54,11 +54,13 @@ Checking and then placing would hide a write that came between. So the command f
 
 It is closed and proved as for `retire`, and then deletes its directory. The first version deleted whenever the topology said that the site had left. That loses
 acknowledged writes: a site that is restored to before it left takes writes, hears the news, and deletes them. Now a node deletes only if its own disk says that it was closed.
-Any other runs on as a lone site that serves only `plait lost`, until the operator passes `--force`. Deleting by the files' times, or once the lone site's cut
+Any other runs on as a lone site that serves only `plait lost`, until the operator passes `--delete-old-copies`. Deleting by the files' times, or once the lone site's cut
 showed nothing new, was rejected: one leans on clocks, and with the other the first node to delete can take away the rest's majority.
 
 `--force` at first skipped every check and had the site delete. With one site dead, replacing both in one command then made the healthy one delete the last copy of flushed data.
 Now `--force` still tries the proof, needs another site that serves, and leaves the copies where the proof fails.
+
+Deleting those copies was at first a second meaning of `--force`, so [repeating the command destroyed them](bugs/operator/repeating_place_deletes_no_last_copy.md).
 
 ## Caps
 

@@ -153,10 +153,21 @@ def test_forcing_a_dead_site_away_destroys_nothing(own):
     place(own, "genomes", "corvel", "--force")
     assert own.run("corvel", "cat", "genomes/SECRET").stdout == b"flushed"
     eventually(lambda: not on_disk(own, "arden", b"SECRET"), "Arden to delete its copies")
+    delete = "--delete-old-copies=brisk"
+    assert b"does not answer" in place(own, "genomes", "corvel", delete, "--yes", code=1).stderr
     own.dev("heal")
     own.dev("up")
     eventually(lambda: b"unflushed" in own.run("brisk", "lost", "genomes", code=None).stdout)
+    topology = (file := own.dir / "topology.toml").read_text()
     place(own, "genomes", "corvel", "--force")
+    assert file.read_text() == topology
+    assert b"only that site" in place(own, "genomes", "corvel", delete, code=1).stderr
+    assert b"change no sites" in place(own, "genomes", "arden,corvel", delete, "--yes", code=1).stderr
+    refusal = place(own, "genomes", "corvel", "--delete-old-copies=corvel", "--yes", code=1)
+    assert b"not been taken away" in refusal.stderr
+    assert file.read_text() == topology
+    assert b"unflushed" in own.run("brisk", "lost", "genomes").stdout
+    place(own, "genomes", "corvel", delete, "--yes")
     eventually(lambda: not on_disk(own, "brisk", b"SECRET"), "Brisk to delete its copies")
 
     place(own, "genomes", "brisk,corvel", "--wait")

@@ -126,8 +126,36 @@ def test_a_site_restored_to_before_it_was_taken_away_keeps_what_it_takes_for_pla
     [write] = eventually(lambda: cluster.run("corvel", "lost", "genomes").stdout).splitlines()[1:]
     assert cluster.run("corvel", "lost", "genomes", "--get", write.split()[0], "-").stdout == b"bytes"
     corvel.check(b"EARLIER", b"SECRET")
-    cluster.admin("place", "genomes", "--sites=arden,brisk", "--force")
+    cluster.admin("place", "genomes", "--sites=arden,brisk", "--delete-old-copies=corvel", "--yes")
     eventually(lambda: not on_disk(cluster, "corvel", b"EARLIER"), "Corvel to delete its copies")
+
+
+def test_a_site_that_a_killed_command_had_closed_keeps_its_copies_when_it_is_forced_away(cluster):
+    place(cluster, "genomes")
+    cluster.run("brisk", "put", "--flush", "-", "genomes/flushed")
+    cluster.dev("partition", "brisk")
+    cluster.run("brisk", "put", "-", "genomes/unflushed", input=b"ONLY COPY")
+
+    # What the command leaves if it is killed between closing Brisk and checking that Arden has its writes.
+    cluster.kill(*(nodes := cluster.nodes("brisk")))
+    entry = '[[placement.site]]\nname = "brisk"\n'
+    for file in cluster.dir.glob("brisk-*/topology.toml"):
+        text = file.read_text()
+        assert entry in text
+        text = text.replace(entry, entry + 'state = "closed"\n')
+        file.write_text(text.replace("version = 3\n", "version = 4\n"))
+    start(cluster, *nodes)
+    eventually(lambda: cluster.status("brisk")["topology_version"] == 4)
+    cluster.kill(*nodes)
+    file = cluster.dir / "topology.toml"
+    file.write_text(file.read_text().replace("version = 3\n", "version = 5\n"))
+    cluster.admin("apply")
+
+    cluster.admin("place", "genomes", "--sites=arden", "--force")
+    cluster.dev("heal")
+    cluster.dev("up")
+    assert on_disk(cluster, "brisk", b"ONLY COPY")
+    eventually(lambda: b"unflushed" in cluster.run("brisk", "lost", "genomes", code=None).stdout)
 
 
 def test_a_site_whose_topology_is_newer_and_lacks_the_placement_ships_none_of_it(cluster, corvel, tmp_path):

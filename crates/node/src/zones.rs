@@ -160,7 +160,11 @@ fn adjust(process: &Process, main: &Arc<Shared>) -> Result<(), plait_store::Erro
             let started = match entry.state {
                 _ if zones.running.borrow().contains_key(&(zone, id)) => continue,
                 Wiped => Ok(None),
-                Left if !dir.exists() || was_closed(process, &dir, (zone, id)) => Ok(None),
+                Left if !dir.exists()
+                    || (entry.left_with_proof() && was_closed(process, &dir, (zone, id))) =>
+                {
+                    Ok(None)
+                }
                 _ => process.start_placed(main, (zone, id), &dir, &topology).map(Some),
             };
             match started {
@@ -168,7 +172,7 @@ fn adjust(process: &Process, main: &Arc<Shared>) -> Result<(), plait_store::Erro
                     if entry.has_left() {
                         tracing::warn!(
                             ?dir,
-                            "keeping old copies of {} until `plait admin place --force`",
+                            "keeping old copies of {} until `plait admin place --delete-old-copies`",
                             placed.names()
                         );
                     }
@@ -184,7 +188,7 @@ fn adjust(process: &Process, main: &Arc<Shared>) -> Result<(), plait_store::Erro
     Ok(())
 }
 
-/// Whether the topology on that disk has closed the site. The other sites then have all that it took.
+/// Whether the topology on that disk has closed the site. It has then taken no write since.
 fn was_closed(process: &Process, dir: &Path, (zone, id): (ZoneId, SiteId)) -> bool {
     let opened = Store::open(dir, &upgrade::owner(&process.config), process.store.clone(), drop);
     let entry = opened.ok().and_then(|(_, disk)| disk.topology?.membership(zone, id, process.config.id.site));

@@ -66,6 +66,7 @@ pub struct Membership {
     pub site: SiteId,
     pub state: MembershipState,
     /// Once it has left, the time of its cut before that. The other sites have all that it wrote until then.
+    /// It stays 0 if the site was forced away with no such proof.
     pub left_at: Time,
 }
 
@@ -76,8 +77,9 @@ pub enum MembershipState {
     Active,
     /// See [`Topology::closed`].
     Closed,
-    /// The site is retired from the zone. A node that was closed before deletes its copies. Any other may be on an old disk, and
-    /// have taken writes since, so it goes on [cut off](Topology::of_zone) for those to be copied out.
+    /// The site is retired from the zone. If it [left with proof](Membership::left_with_proof), a node that was closed before
+    /// deletes its copies. Any other may have writes that no other site has,
+    /// so it goes on [cut off](Topology::of_zone) for those to be copied out.
     Left,
     /// Likewise, but every node deletes its copies.
     Wiped,
@@ -86,6 +88,11 @@ pub enum MembershipState {
 impl Membership {
     pub fn has_left(&self) -> bool {
         self.state >= MembershipState::Left
+    }
+
+    /// Whether the other sites were shown to have all that it took before it was closed.
+    pub fn left_with_proof(&self) -> bool {
+        self.left_at != 0
     }
 }
 

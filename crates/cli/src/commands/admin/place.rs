@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::cluster::{Cluster, PATIENCE};
 use super::zone::Zone;
-use super::{Place, Wait, nodes, proof, room, sites};
+use super::{Confirm, Place, Wait, nodes, proof, room, sites};
 use crate::interrupt::unless_interrupted;
 use crate::remote::parse_container;
 use crate::show;
@@ -22,7 +22,7 @@ use crate::show;
 /// How long nodes have to take a change up, and sites to catch up with one that is to leave.
 const SPREADING: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(100);
-const KEEPS: &str = "keeps its copies, for `plait lost`, until you run this again with --force";
+const KEEPS: &str = "keeps its copies, for `plait lost`, until you pass --delete-old-copies";
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -37,10 +37,14 @@ pub struct Command {
     /// Share the placement with no other container, so that its sites can later change alone
     #[arg(long)]
     separate: bool,
-    /// Take a site away even if it does not answer, or has writes that the others lack. It then keeps its copies. With no
-    /// change of sites, delete such copies
+    /// Take a site away even if it does not answer, or has writes that the others lack. It then keeps its copies
     #[arg(long)]
     force: bool,
+    /// Delete the copies that this site kept when it was taken away. Writes that only it has are lost
+    #[arg(long, value_name = "SITE", conflicts_with_all = ["force", "separate"])]
+    delete_old_copies: Option<String>,
+    #[command(flatten)]
+    confirm: Confirm,
     #[command(flatten)]
     wait: Wait,
 }
@@ -75,6 +79,13 @@ impl Command {
             self.containers.iter().all(|it| topology.zone_of(it.as_str()) == zone),
             "{names} do not share a placement now: give each in a command of its own"
         );
+        if let Some(name) = &self.delete_old_copies {
+            ensure!(
+                zone.is_placed() && site_ids(&topology, zone) == sites,
+                "--delete-old-copies can change no sites: give --sites the present placement of {names}"
+            );
+            return self.delete_old_copies(&mut cluster, zone, name).await;
+        }
         let zone = match zone {
             ZoneId::DEFAULT => self.place(&mut cluster, &sites).await?,
             zone => self.change_sites(&mut cluster, zone, &sites).await.map(|()| zone)?,
@@ -185,7 +196,7 @@ impl Command {
         let placed = topology.zone_mut(id).expect("it has the containers");
         let others = listed(placed.containers.iter().filter(|it| !self.containers.contains(it)), ", ");
         ensure!(
-            others.is_empty() || (present == *sites && !self.separate && !self.force),
+            others.is_empty() || (present == *sites && !self.separate),
             "that would change the placement of {others} too, so nothing was changed. Name them all ({}), or copy the \
              files to a new container that is placed with --separate",
             listed(&placed.containers, ",")
@@ -194,13 +205,7 @@ impl Command {
         placed.sites.extend(sites.difference(&present).map(|&site| topology::Membership::from(site)));
         // An earlier run may have been killed.
         placed.reopen();
-        // Nobody can have saved what a silent site kept.
         let answering = cluster.main().sessions;
-        for entry in placed.sites.iter_mut().filter(|it| it.has_left() && answering.contains_key(&it.site)) {
-            if self.force && present == *sites {
-                entry.state = MembershipState::Wiped;
-            }
-        }
         let zone = cluster.zone(id).await;
         for site in sites.difference(&present).filter_map(|&site| topology.site(site)) {
             let holders = zone.statuses().await?;
@@ -221,6 +226,34 @@ impl Command {
             confirmed => drop(confirmed.context("the placement is not confirmed")?),
         }
         Ok(())
+    }
+
+    /// The only step that deletes copies with no proof that another site has them.
+    async fn delete_old_copies(&self, cluster: &mut Cluster, id: ZoneId, name: &str) -> Result<()> {
+        let mut topology = cluster.written().clone();
+        let site = sites::find(&mut topology, name)?.id;
+        let placed = topology.zone_mut(id).expect("it has the containers");
+        let names = placed.names();
+        ensure!(
+            placed.containers.iter().all(|it| self.containers.contains(it)),
+            "{names} share their copies, so nothing was deleted. Name them all ({})",
+            listed(&placed.containers, ",")
+        );
+        let old = Vec::from_iter(placed.sites.iter_mut().filter(|it| it.site == site && it.has_left()));
+        ensure!(!old.is_empty(), "{name} has not been taken away from {names}, so it has no old copies");
+        old.into_iter().for_each(|it| it.state = MembershipState::Wiped);
+        ensure!(
+            cluster.main().sessions.contains_key(&site),
+            "{name} does not answer, so nothing was deleted: bring it back, and save what `plait lost` lists there"
+        );
+        self.confirm.ask(&format!(
+            "Delete the old copies of {names} at {name}? Writes that only that site has are lost; `plait lost` there \
+             lists them."
+        ))?;
+        cluster.reach().await?;
+        cluster.agreed()?;
+        cluster.change(topology).await?;
+        show::line(format_args!("{name} deletes its old copies of {names}"))
     }
 
     async fn take_away(&self, cluster: &mut Cluster, id: ZoneId, site: SiteId) -> Result<()> {
@@ -253,7 +286,8 @@ impl Command {
         };
         match prove.await {
             Ok(inventory) => {
-                left.zone_mut(id).expect("it has the containers").sites[entry].left_at = inventory.cut.time;
+                left.zone_mut(id).expect("it has the containers").sites[entry].left_at =
+                    inventory.cut.time.max(1);
                 // Nodes that have been closed delete their copies, so nothing overrides this proof.
                 let closing = sites::close_for_good(cluster, &zones, name, open, closed);
                 closing.await.with_context(|| format!("did not take {name} away"))?;

@@ -26,7 +26,7 @@ pub fn describe(status: &Status) -> Vec<String> {
     let old = status.placed.iter().filter(|it| it.has_old_copies).map(|it| {
         format!(
             "OLD COPIES: this site has disks from before it was taken away from {}. `plait lost` has what it took since. \
-             Then `plait admin place --force` deletes it all.",
+             Then `plait admin place --delete-old-copies` deletes it all.",
             it.containers.join(", ")
         )
     });
