@@ -21,7 +21,6 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Progress
 
-- A node that restarts under load [keeps its spare copies](the-tail-of-acknowledgements.md#to-try) of the last seconds for good. Each takes a little room, and a range in the directory.
 - A batch from before 0.10.0 stays listed as missing if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
 - By reading, an older Linux can hang a mount that is killed while it drops pages, or [a name behind `/dev/fd/N`](dropping-names.md), until `umount -f`. Linux 7.3 did not for a name.
 - In overload, visibility takes [nearly twice as long](cost-of-one-seal.md) as in 0.8.0. Nine nodes on one machine [ship no more than about 0.9 GB a second](moving-a-lane.md#overload), for a reason that is not known.
