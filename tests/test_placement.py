@@ -270,7 +270,7 @@ def test_a_cap_and_a_space_limit_hold_for_all_containers_together(new_cluster):
     with pytest.raises(plait.NoSpaceError):
         for written in range(4000):
             sessions[written % 4].put(f"{written}", noise(64 << 10, written))
-    assert written * (64 << 10) < 3 * limit / 2
+    assert 0.7 * limit < written * (64 << 10) < 3 * limit / 2
 
     def held():
         return sorted(node["held_bytes"] for node in cluster.status("arden")["nodes"])
