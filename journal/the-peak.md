@@ -9,6 +9,7 @@ One machine cannot answer these, since its nodes share one disk, one kernel and 
 3. On 510: what is late at sites of 170 nodes, if anything?
 4. On 15: is the history checker clean at that rate, when machines really lose power?
 5. On 30, so that two or three are starved: does a slow acknowledgement wait for its own disk, its partner, the node's lock or its thread? Which remedy gains what?
+6. On 498 again: do spare copies, moves without a pause and the node's inbox hold at sites of 166 nodes, and what is left of the gap to the bare path?
 
 `bench/machines.py` ran every step, with default settings, twelve writer processes on each machine, and round trips of 40, 90 and 150 ms. Each table is one set of
 machines, in order, so only its own rows compare. Warm-up runs of 8 to 15 s are left out; their acknowledgement p99 was 23 to 913 ms. *Stolen* is the processor time
