@@ -11,6 +11,7 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Answers
 
+- When a link, a rename and an append race, the append failed with `ESTALE` and yet reached some of the names, in about 1% of tries. The next write mends that.
 - A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python's appender gets no answer from the panel for 2 s.
 - A directory's rename raised `ExpiredError` though it took effect, once, when most of its site lost power. It was not reproduced. By reading it was a resent rename, and that path now looks again.
 - While an emptied node sought a lost range, the status once left it out of `missing` for about 5 s. It did not say "caught up" meanwhile. The simulation did not show it for a site's own lane, for a retired site's,

@@ -476,3 +476,32 @@ On dev clusters, on a shared 32-core machine with data in memory.
 | Slowest put and get during `rotate` and `--finish` of nine nodes | 0.13 to 0.27 s, against 0.01 s before; no errors | 6 runs, a writer at each site |
 | `plait quota` on 500,000 files | 0.3 s | 1 run |
 | Nodes' processor time for a put; a get | 17.0; 11.5 µs with all containers, 18.2; 11.0 µs with limited credentials, 18.2; 11.8 µs with a quota too | `plait cp -r` of 40,000 files of 4 KiB, two nodes; medians of 5, which vary by 2 µs |
+
+## Long files and pasts beside 0.3.0
+
+As recorded in `c91b45e`.
+
+| Figure | Plait | 0.3.0 | Target |
+| --- | --- | --- | --- |
+| Reading 1.9 GB that 64 writers filled | 3.8 s | 90 s | met: 3x a put's 1.5 s |
+| Reading 300,000 patches; a log of 100,000 sessions | 0.76 s; 0.34 s | time-out; 0.82 s | **missed**: 3x 14 and 17 ms |
+| Renaming a log of 1.1 million appends | 2.6 s | refused | met |
+| `ls` after 10 million deletes: first, later | 5.0 s, 1.3 ms | 3.0 s, 3.3 s | **missed** by the first: 3x 0.7 ms |
+| An unrelated write behind 20,000 held-back steps | 66 ms | over 20 s | met |
+| Traffic between sites after 120 restarts | 40 kB/s | 137 | met: 3x 29 |
+| Stored by `cp -r` again | 0.02 MB | 657 | met |
+
+## The mount before 0.10.0
+
+The table is of 0.3.0, and the figures below it were recorded in `26ee76c`. `bench/mount.py`, with one site on a RAM disk; medians of three, in seconds:
+
+| Job | Plait | SeaweedFS | Pass-through |
+| --- | ---: | ---: | ---: |
+| untar of 100,000 files | 119 | 543 | 38 |
+| `find` over them | 0.62 | 2.67 | 0.57 |
+| 64 processes create 100,000 files | 12.2 | 25.4 | 3.0 |
+| Write and sync 5 GB | 6.2 | 6.7 | 5.4 |
+
+With site-wide `O_EXCL` and close-to-open for files alone, a file took 2.5 ms in untar, 2.8 in `cp -a` and 8.0 in `rsync -a`, against
+1.3, 1.8 and 6.3. Run again on a busy machine, 10,000 look-ups take 18 s in `samtools faidx` and 7.5 s in a read-only SQLite transaction, against 0.06 and 0.04 locally.
+Only [a mount of a snapshot](../docs/mount.md#how-it-caches) caches such reads.

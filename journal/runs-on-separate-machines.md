@@ -254,3 +254,24 @@ sends and receives. Rounds and the number of feeds do not follow the load; their
 | clients | 112 | 122 | 114 | 206 | 229 | 214 |
 | all | 995 | 1510 | 2093 | 829 | 4193 | 7027 |
 | connections in use | 268 | 383 | 691 | | | |
+
+## 0.10.0 and earlier, as the manual had them
+
+The table is of `475439d9`. Plait ran for 60 s and the bare path for 20, or on 498 machines for 170 and 15.
+
+| Machines | Writes a second | Acknowledgement p99, ms | 0.8.0's | Bare path | Visibility p99, s | 0.8.0's | CPU for a write, µs | 0.8.0's |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 15 | 45,000 | 69 · 67 · 66 | 119 · 87 · 77 | 81 · 60 · 58 | 1.36 · 0.43 · 0.59 | 1.09 · 0.95 · 1.32 | 339 · 342 · 333 | 303 · 301 · 289 |
+| 102 | 306,000 | 46 | | 61 | 0.78 | | 339 | |
+| 498 | 1,499,000 | 57 | | 26 | 0.99 | | 326 | |
+
+None of these runs is fresh. In each, a host took over half of one machine's processors, and the bare path missed 25 ms too. On other busy machines Plait took up to 2.6 times as long as the bare path.
+The run on 498 had 5,976 writer processes and left 204 million files. No node passed 398 MiB. From one machine, a cold get then took 17 ms at p99, and connecting with a first get 45 ms.
+The hand-off with `--workflow` falls seconds behind at half that rate. [The journal](the-peak.md) has those runs, and a short one on quiet hosts.
+
+The plot is of 0.4.0 on two-core machines, of which 30 were fresh at 15,000 writes a second, and 300 took 450,000.
+
+![The best rates against machines, and acknowledgement and visibility against load](machines.svg)
+
+Before 0.3.0, 300 one-core machines filled a container with **200 million files** at 270,000 writes a second, not fresh. No node passed 526 MiB, and a cold get took 9 to 19 ms (p99).
+On 102, a site that was cut off for 60 s under load caught up in 54 s.

@@ -15,7 +15,7 @@ One machine cannot answer these, since its nodes share one disk, one kernel and 
 machines, in order, so only its own rows compare. Warm-up runs of 8 to 15 s are left out; their acknowledgement p99 was 23 to 913 ms. *Stolen* is the processor time
 that hosts took, in cores of a machine's four. [One seal](one-seal.md) and [shipping](shipping-without-a-tail.md) have the first set, which compared the designs.
 
-## What the runs showed
+## What the runs of 0.10.0 showed
 
 - **No run of 60 s was fresh.** Every set that ran so long had a machine that lost two cores or more to its host. One machine in 15 is more than 1% of the writes, so it sets p99.
 - On quiet hosts, one seal with a 4 ms gap was within the limits for 25 s, at 1.25 times the bare path.
@@ -95,7 +95,25 @@ together, of one beside a dead one, and of all 15 at once. The checker found no 
 The store's thread spent a third of its time on new pages, so we thought that part of the stolen time was the host supplying memory. On idle machines, a loop that
 kept 100 MB of new memory a second lost no more time than one that reused its pages.
 
+## 0.11.0
+
+It has [spare copies](the-tail-of-acknowledgements.md), lanes that move without a pause, and [the inbox](large-servers.md). [The results](../docs/results.md#separate-machines) have its figures.
+
+| Machines | Acknowledgement p99, ms | Visibility p99, s | Node + writers, µs | Beside it, for 30 s | Its acknowledgement p99 | Its visibility p99 | Its µs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 15 | 23, 41, 20 | 0.35, 0.44, 0.39 | 314, 308, 297 | 0.8.0 | 42, 38, 38 | 0.78, 0.86, 0.81 | 279, 262, 259 |
+| 102 | 58 | 0.62 | 351 | 0.10.0 | 64 | 1.33 | 328 |
+
+Two of those on 15 were the first fresh runs of 60 s at this rate. Visibility has halved at both sizes. Acknowledgements on busy hosts have hardly gained, and a write costs more processor time again.
+
+510 machines could not be had again, so 498 ran once. The hosts took 0.40 of a core from the median machine, against 0.14 in the run of 0.10.0, so the two do not compare. Nor does the bare path's 537 ms say much, since it ran for only 15 s.
+
+- The first four seconds had an acknowledgement p99 of 311 to 852 ms. From the thirteenth to the sixtieth, it was 49 to 78.
+- The worst visibility, 6.9 s, was of a write in the second second. The slowest lane was sealed at a machine that lost 2.4 cores, and work did not leave it within the second or two that it should.
+  The load starts at full rate, so the cutter may not yet have had the figures to judge by. That is a guess.
+- Stage p99s were 12 ms for the own sync, 30 for the seal and 58 for a write's whole time in its node.
+
 ## To try
 
-- Seal on any two of three disks, as the bare path does. A stall of the node's own disk or of its one partner now holds every write.
-- Move a lane to a new keeper without a pause, before moving more of them.
+- Find why a starved machine keeps its lanes through a run's first ten seconds.
+- Lower the processor time of a write. The machines that set p99 are those that have too little left.
