@@ -164,7 +164,9 @@ def test_a_link_catches_up_with_a_writer_that_could_not_know_of_it(
     # A child that began later would close its copy of the descriptor, and so save the write itself.
     with (
         subprocess.Popen(["sh", "-e"], cwd=other, stdin=subprocess.PIPE, text=True) as shell,
-        mounted(cluster, "arden", container, tmp_path / "mine", code=mock.ANY) as mine,
+        mounted(
+            cluster, "arden", container, tmp_path / "mine", code=0 if then == "touch b" else mock.ANY
+        ) as mine,
     ):
         (mine / "a").write_text("old and long")
         # The close fails if the name has gone, unless the mount has noticed the link in time.
