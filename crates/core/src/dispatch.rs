@@ -96,7 +96,7 @@ impl Node {
             }
             Outcome::Damaged { lane, range } => self.reclaimer.damaged(cx, lane, range),
             Outcome::Released { lane, ranges } => self.reclaimer.released(cx, lane, &ranges),
-            Outcome::Truncated { .. } => unreachable!("the inquest awaits it"),
+            Outcome::Truncated { .. } => unreachable!("the tail recovery awaits it"),
             Outcome::Thinner { lane, range } => outcomes::thinner(cx, lane, range),
             Outcome::Freed { id, put_off, total, lacking } => {
                 self.reclaimer.sweeper.freed(cx, id, put_off, (total, lacking))

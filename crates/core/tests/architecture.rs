@@ -9,7 +9,7 @@ const TOP: &str = "the top";
 /// A folder may import only those before it. Beside each are the methods of `Context` that no other may call.
 const FOLDERS: [(&str, &[&str]); 12] = [
     ("state", &[]),
-    ("round", &["cluster_mut", "cuts_mut", "lookout_mut", "set_rations"]),
+    ("round", &["cluster_mut", "cuts_mut", "early_demand_mut", "set_bandwidth_shares"]),
     ("ship", &["wan_mut"]),
     ("index", &["set_index_wait"]),
     ("lane", &["doubt_mut", "is_stranger_mut", "stages_mut"]),
@@ -162,7 +162,7 @@ fn an_import_from_a_later_folder_is_found() {
 #[test]
 fn a_write_to_anothers_part_is_found() {
     let write = "fn f(cx: &mut Context) { cx.disk_mut().freed = 0; }";
-    assert_eq!(planted("lane/keeper.rs", write), ["calls `disk_mut`, which belongs to copies"]);
+    assert_eq!(planted("lane/primary.rs", write), ["calls `disk_mut`, which belongs to copies"]);
     assert_eq!(planted("dispatch.rs", write), ["calls `disk_mut`, which belongs to copies"]);
     assert_eq!(planted("copies/sweeper.rs", write), [""; 0]);
 }
@@ -170,9 +170,9 @@ fn a_write_to_anothers_part_is_found() {
 #[test]
 fn a_way_round_the_owners_is_found() {
     for (path, code) in [
-        ("lane/keeper.rs", "impl Context {\n}"),
-        ("state/parts.rs", "impl Context {\n    pub fn ledger(&mut self) -> &mut Ledger {}\n}"),
-        ("state/context.rs", "pub struct Context {\n    pub disk: Ledger,\n}"),
+        ("lane/primary.rs", "impl Context {\n}"),
+        ("state/parts.rs", "impl Context {\n    pub fn disk_state(&mut self) -> &mut DiskState {}\n}"),
+        ("state/context.rs", "pub struct Context {\n    pub disk: DiskState,\n}"),
         ("cutter/mod.rs", "fn f(cut: EarlyCut) { cut.assume_arrived(); }"),
     ] {
         assert_eq!(planted(path, code).len(), 1, "{code}");

@@ -94,7 +94,7 @@ impl Batch {
                 && checksum(&batch.outline().index) == batch.header.index_checksum
                 && decode(&body, batch.header.data()).is_some()
         };
-        if batch.body().is_some_and(is_sound) { Ok(batch) } else { Err(Damaged("thinned batch")) }
+        if batch.body().is_some_and(is_sound) { Ok(batch) } else { Err(Damaged("compacted batch")) }
     }
 
     /// The data that it still has.

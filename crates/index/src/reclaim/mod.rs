@@ -95,7 +95,7 @@ impl Inquiry<'_> {
                     return Ok((usage_map.sign(survey), kept.insert(usage_map).is_worth_pruning(self)));
                 }
                 Ok(None) => {}
-                Err(error) => tracing::debug!(%error, "the index takes a new census"),
+                Err(error) => tracing::debug!(%error, "the index takes a new usage map"),
             }
         }
         let mut usage_map = UsageMap::new(self);

@@ -88,7 +88,7 @@ impl<K: Eq + Hash> Scratch<K> {
 
     /// In the order in which they were pushed.
     pub fn read<T: DeserializeOwned>(&self, key: K) -> Result<Vec<T>> {
-        const DAMAGED: Damaged = Damaged("census");
+        const DAMAGED: Damaged = Damaged("usage map");
         self.check()?;
         let Some(list) = self.lists.get(&key) else { return Ok(Vec::new()) };
         let (mut items, mut bytes) = (Vec::new(), Vec::new());

@@ -96,7 +96,7 @@ proptest! {
             let by = retained(floor, &[]);
             reach = reach.max(times[rng.random_range(0..=at * times.len() / world.cuts.len())]);
             let [needed, kept] = surveyed(&pruned, &by, reach);
-            assert_eq!(kept, surveyed(&pruned.checkpoint_copy(), &by, reach)[1], "a census is as good as a pass");
+            assert_eq!(kept, surveyed(&pruned.checkpoint_copy(), &by, reach)[1], "a usage map is as good as a pass");
             assert_eq!(needed, surveyed(&plain, &by, Time::MAX)[0]);
             let time = reach.max(*times.choose(&mut rng).unwrap());
             for path in PATHS {

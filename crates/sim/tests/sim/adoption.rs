@@ -105,7 +105,7 @@ fn rounds_stay_small_during_a_long_backlog_and_a_change_of_cutter() {
         let has_all = || rounds.borrow().cut.contains(chain[chain.len() - 1]);
         assert!(sim.comes_true(ms(30_000), |_| has_all()).await);
         let more = rounds.borrow().needs - needs;
-        assert!(2 * more < 5 * chain.len(), "keepers sent {more} more needs");
+        assert!(2 * more < 5 * chain.len(), "primaries sent {more} more needs");
         let Rounds { proposed, steps, .. } = *rounds.borrow();
         assert!(proposed < 100 * chain.len(), "{steps} cuts took {proposed} bytes to propose");
     });
@@ -173,7 +173,7 @@ fn a_write_passes_ten_thousand_logs_that_wait_in_its_lane() {
             assert_eq!(written.lane, last.lane);
             assert!(sim.comes_true(ms(250), |_| rounds.borrow().cut.contains(written)).await);
         }
-        assert!(rounds.borrow().needs <= 30_000, "keepers sent {} needs", rounds.borrow().needs);
+        assert!(rounds.borrow().needs <= 30_000, "primaries sent {} needs", rounds.borrow().needs);
         assert!(!shows(&sim, last));
         sim.world().heal([fault]);
         sim.sleep(SOON).await;

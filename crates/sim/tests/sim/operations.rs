@@ -277,10 +277,10 @@ fn a_large_site_publishes_although_its_feed_relays_deliver_nothing() {
         });
         for (number, data) in [(6, "1"), (7, "2"), (8, "3")] {
             let published = sim.within(SOON, publish(sim, node(0, number), "f", data)).await;
-            assert!(published.is_some(), "progress: replicas did not pull what a courier lost");
+            assert!(published.is_some(), "progress: replicas did not pull what a feed relay lost");
             assert_eq!(read(sim, node(0, 11), "f").await.unwrap(), data);
         }
-        assert!(lost.get() >= 3, "the keepers did not use couriers");
+        assert!(lost.get() >= 3, "the primaries did not use feed relays");
     });
 }
 
