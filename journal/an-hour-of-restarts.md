@@ -33,6 +33,8 @@ A revision now carries only the snapshots that have changed, with the checksum o
 Ten minutes of site restarts alone, at `4e8271d8`, made 1,580 starts and 142 snapshots. In 76 of 79 a site was whole within 4.3 s. **That run failed too.** For 20 s a site without a fault changed cutter again and again,
 and its calls timed out. The machine had a load of 150, with a build and three other clusters in the same session, but the sleeping threads explain only half a second. It was not traced.
 
+The first eleven minutes of the hour's command then passed at `da74cd5a`, with a release build and a load of about 40. No hand-off took a second. The hour's stalls had begun only in minute 29, so that does not show them gone.
+
 ## With mounts
 
 A first run had mounts too, and was stopped after nine minutes because it took 11 cores. Their calls took up to 5 s at sites without any fault. A `du` walked those mounts by mistake meanwhile.
