@@ -107,6 +107,10 @@ At `4f8f68ca`, 7 of 3,000 seeds from 11,000,000 failed. Three were wrong answers
 | 11002136, 11002912 | The check of room fails. Not traced. |
 | 12000505 | A hand-off times out while a node is unheard, after a retirement. Not traced. |
 
+Seeds 11000984 and 12000279 failed in builds before 0.11.0, since some bytes of a lost write's entry went with a destroyed site. The oracle asks for the whole copy. It should ask for just the surviving bytes, and `plait lost --get` should give them.
+
+Two more failed in a later build with other timing. In seed 373 a new session lacked a published rename, after the cutter had taken the newest stored cut for superseded. In seed 716, history lacked a conflict. Either may be a wrong answer of 0.11.0.
+
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
 
 A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it needs to.

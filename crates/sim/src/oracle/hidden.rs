@@ -83,15 +83,6 @@ impl Oracle {
         }
     }
 
-    /// Whether it was written at a site that was destroyed, and no other has its bytes.
-    fn went_with_its_site(&self, op: OpId) -> bool {
-        let records = self.history.ops[op].attempts.iter().flat_map(|it| &it.records);
-        records.flat_map(|record| record.blocks()).any(|block| {
-            self.destroyed.contains(&block.lane.author().site)
-                && self.disks.holders(block.lane, &block.range()).all(|it| self.destroyed.contains(&it.site))
-        })
-    }
-
     /// The acknowledged writes that a settled site with this view must list.
     pub fn hidden(&self, view: &View) -> Vec<Hidden> {
         let (shown, view) = (self.shown(view), self.unabridged(view));
@@ -126,13 +117,7 @@ impl Oracle {
                     let covers = |later: &Effect| {
                         matches!(plain(later), Effect::WriteAt(..)) && overwrites(later, effect)
                     };
-                    let born =
-                        |it: &Effect| if let Effect::ToFile(born, _) = it { Some(*born) } else { None };
-                    let mut all = (writes.iter()).filter(|(other, _, it)| {
-                        other.session == key.session && it.and_then(born) == born(effect)
-                    });
-                    let is_whole = !all.any(|&(_, op, _)| self.went_with_its_site(op));
-                    Some(effect).filter(|_| is_whole && !own.any(|&(.., later)| later.is_some_and(covers)))
+                    Some(effect).filter(|_| !own.any(|&(.., later)| later.is_some_and(covers)))
                 } else if !shown.has(id) && is_held(op) {
                     let mut own =
                         later.filter(|(other, ..)| other.session == key.session).map(|&(.., it)| it);
@@ -143,7 +128,7 @@ impl Oracle {
                     // Writes at offsets may land on the appends of a whole file.
                     let is_exact =
                         !own.any(|it| is_changed(it) || matches!(it.map(plain), Some(Effect::WriteAt(..))));
-                    let has_bytes = has_bytes && !self.went_with_its_site(id);
+
                     Some(effect).filter(|_| is_exact && has_bytes && op.borrowed.is_none())
                 } else {
                     continue;
