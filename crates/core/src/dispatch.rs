@@ -4,17 +4,14 @@ use plait_model::NodeId;
 use plait_model::disk::{Job, Outcome};
 use plait_protocol::wire::peer::{CutterCall, Message};
 use plait_protocol::wire::read_barrier::ReadBarrier;
-use plait_protocol::wire::round::ToVoter;
-use plait_protocol::wire::round::demand::Demand;
 use plait_protocol::wire::tails::Tails;
 
-use crate::copies::outcomes;
 use crate::input::Input;
 use crate::lane::queued::SecondCopy;
 use crate::lane::read_barrier;
-use crate::round::voter::{self, Route};
-use crate::round::{directory_requests, relay, topologies};
-use crate::state::io::{IndexOutcome, Output};
+use crate::round::voter::Route;
+use crate::round::{relay, topologies};
+use crate::state::io::IndexOutcome;
 use crate::{Node, home};
 
 impl Node {
@@ -60,50 +57,6 @@ impl Node {
                 self.reclaimer.surveyed(cx, shard, id, found)
             }
             Input::Index(shard, outcome) => self.shards.outcome(cx, shard, outcome),
-        }
-    }
-
-    fn disk_outcome(&mut self, outcome: Outcome) {
-        let cx = &mut self.cx;
-        match outcome {
-            Outcome::Synced { lane, range } => {
-                self.copies.synced(lane, range.end);
-                self.reclaimer.synced(cx, lane, range);
-                self.holder.confirm_copies(cx);
-            }
-            Outcome::NoRoom { lane } => {
-                outcomes::no_room(cx, lane);
-                self.holder.no_room(lane);
-            }
-            Outcome::Blocks { id, blocks } => self.holder.blocks_read(cx, id, blocks),
-            Outcome::Batches { id, batches } => {
-                self.reclaimer.supplier.read(cx, id, &batches);
-                self.reclaimer.surplus.read(cx, id, &batches);
-                self.shipper.read(cx, id, &batches)
-            }
-            Outcome::Outlines { id, outlines } => {
-                cx.seals_read(id, &outlines);
-                self.home.surveyor.outlines_read(cx, id, &outlines);
-                self.holder.outlines_read(cx, id, &outlines)
-            }
-            Outcome::TopologySaved(topology) => topologies::saved(cx, &topology),
-            Outcome::CutSaved { id } => self.voter.cut_saved(cx, id),
-            Outcome::PolicySaved { id } => self.guard.policy_saved(cx, id),
-            Outcome::PledgeSaved { id } => self.member.pledge_saved(cx, id),
-            Outcome::NoteChanged { node, id } => {
-                let deferred = self.voter.absences.changed(cx, node, id);
-                deferred.into_iter().for_each(|(from, message)| self.receive(from, message))
-            }
-            Outcome::Damaged { lane, range } => self.reclaimer.damaged(cx, lane, range),
-            Outcome::Released { lane, ranges } => self.reclaimer.released(cx, lane, &ranges),
-            Outcome::Truncated { .. } => unreachable!("the tail recovery awaits it"),
-            Outcome::Thinner { lane, range } => outcomes::thinner(cx, lane, range),
-            Outcome::Freed { id, put_off, total, lacking } => {
-                self.reclaimer.sweeper.freed(cx, id, put_off, (total, lacking))
-            }
-            Outcome::Scraps(scraps) => outcomes::scraps(cx, scraps),
-            Outcome::Space { free, total } => outcomes::space(cx, free, total),
-            Outcome::Broken(reason) => cx.emit(Output::Halt(format!("the disk is out of service: {reason}"))),
         }
     }
 
@@ -218,71 +171,6 @@ impl Node {
             | Message::Status(..)
             | Message::Time { .. } => {
                 self.home.receive(cx, from, message);
-            }
-        }
-    }
-
-    fn demand(&mut self, from: NodeId, demand: Demand) {
-        let cx = &mut self.cx;
-        match demand {
-            Demand::Probe { id, topology, of } => self.voter.probes.asked(cx, (from, id), topology, of),
-            Demand::Newest { id, newest } => self.voter.probes.answered(cx, from, id, newest),
-            Demand::Awaited(lane, end) => self.cut_demand.awaited(cx, lane, end),
-            Demand::Fed(lane, end) => self.cutter.iter_mut().for_each(|it| it.hasten(cx, lane, end)),
-        }
-    }
-
-    fn cutter_call(&mut self, from: NodeId, forwarded: bool, cutter_call: CutterCall) {
-        match &mut self.cutter {
-            Some(cutter) => cutter.cutter_call(&mut self.cx, from, cutter_call),
-            None => self.voter.forward(&mut self.cx, from, forwarded, cutter_call),
-        }
-    }
-
-    fn vote(&mut self, route: Route, message: ToVoter) {
-        let cx = &mut self.cx;
-        match message {
-            ToVoter::Poll(poll) => {
-                self.election.polled(cx, route.cutter, &poll, &mut self.cutter);
-                self.voter.polled(cx, route, &poll);
-                if self.voter.follows(poll.round.term) {
-                    self.member.polled(cx, route, &poll);
-                    self.primaries.outbound.polled(cx, poll.busy);
-                }
-                self.shards.want(cx, &poll.unindexed);
-                let progress = self.progress(&poll);
-                self.voter.report(&mut self.cx, route, &poll, progress);
-            }
-            ToVoter::Survey(survey) => self.member.surveyed(cx, route, survey),
-            ToVoter::Await(ends) => self.member.await_ends(cx, ends),
-            ToVoter::Revise { revision, kept } => self.member.revised(cx, revision, kept),
-            ToVoter::Propose {
-                name,
-                base,
-                change,
-                elsewhere,
-                prepared_floor,
-                superseded,
-                seen,
-                metadata_only,
-            } => {
-                cx.note_seen(seen);
-                cx.raise_prepared_floor(prepared_floor);
-                if voter::drops_stored_cut(cx, base, &change, superseded.as_deref()) {
-                    self.primaries.start_over(cx);
-                }
-                self.voter.hear_of_copies(name, metadata_only);
-                self.voter.proposed(cx, route, name, base, change, elsewhere)
-            }
-            ToVoter::Publish { name, tickets, policy } => {
-                if let Some(policy) = policy {
-                    self.guard.catch_up(cx, &self.voter, &mut self.home, route.cutter, &policy);
-                }
-                self.voter.publish(cx, route, name, tickets.get(&cx.me()).copied())
-            }
-            ToVoter::Directory { term, news, onward } => {
-                directory_requests::pass_on(cx, term, &news, &onward);
-                self.voter.learn(cx, term, &news);
             }
         }
     }

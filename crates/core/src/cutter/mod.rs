@@ -9,13 +9,16 @@ mod catch_up;
 mod checks;
 mod closure;
 mod copy_map;
+mod cutting;
 mod echo;
 pub mod election;
 mod elsewhere;
 mod floor;
 mod flushes;
 mod gate;
+mod inputs;
 mod late;
+mod polling;
 mod quorum;
 mod remote_cut;
 mod roster;
@@ -33,28 +36,24 @@ mod superseded;
 mod tickets;
 mod unchecked;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::status::{FloorStatus, Status};
 use plait_model::{Cut, CutName, LaneId, NodeId, Position};
-use plait_protocol::wire::access::Notice;
-use plait_protocol::wire::lasting::Lasting;
-use plait_protocol::wire::peer::{CutterCall, Message};
-use plait_protocol::wire::round::*;
-use plait_protocol::{Now, ms};
+use plait_protocol::Now;
+use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::round::{Precedence, Presence, RemoteCut};
 
 use self::balance::Balancer;
 use self::catch_up::CatchUp;
 use self::checks::Checks;
-use self::echo::echo;
 use self::elsewhere::Heard;
 use self::floor::{Scene, Surveyor};
 use self::flushes::Flushes;
 use self::gate::Gate;
 use self::late::Late;
-use self::quorum::Quorum;
 use self::roster::{Participant, Roster};
 use self::round_limiter::RoundLimiter;
 use self::schedule::Schedule;
@@ -65,18 +64,9 @@ use self::storing::Storing;
 use self::stragglers::Stragglers;
 use self::superseded::Superseded;
 use self::tickets::Tickets;
-use crate::access::MOST_AHEAD;
 use crate::round::directory_requests::{self, DirectoryRequests};
-use crate::round::relay;
 use crate::state::context::Context;
-use crate::state::cuts::descends;
-use crate::state::link_sharing;
 use crate::state::pace::Every;
-use crate::state::pressure::Pressure;
-use crate::state::sets::Sets;
-
-/// How long the prepared floor may take to follow another site's answer. One of another release never sends it.
-const PREPARED_FLOOR_COMES_IN: Duration = ms(2000);
 
 enum Phase {
     Idle,
@@ -195,183 +185,6 @@ impl Cutter {
     pub fn hasten(&mut self, cx: &mut Context, lane: LaneId, end: plait_model::Offset) {
         self.schedule.hasten(lane, end);
         cx.wake_now();
-    }
-
-    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: ToCutter) {
-        if !self.roster.participants.contains_key(&from) {
-            return;
-        }
-        let tell = |cx: &mut Context, message| cx.send(from, Message::ToVoter(message));
-        match message {
-            ToCutter::Report(report) if report.round.term == self.round.term => {
-                self.reported(cx, from, report)
-            }
-            ToCutter::Report(_) => {}
-            ToCutter::Consent(consent) => self.surveyor.consented(cx, from, *consent),
-            ToCutter::Stored { name, witness } => {
-                if let Phase::Storing(storing) = &mut self.phase
-                    && name == self.round
-                {
-                    storing.stored(from, witness);
-                }
-            }
-            ToCutter::Nudge(want) => {
-                self.wanted = true;
-                self.tickets.note(from, want);
-            }
-            ToCutter::LacksCut => {
-                for (name, cut) in self
-                    .published
-                    .iter()
-                    .chain(self.proposed.iter().filter(|_| self.proposed != self.published))
-                {
-                    let prepared_floor = Some(cx.floor().pledge.prepared_floor.clone());
-                    let (change, elsewhere) = (cut.clone(), Some(self.heard.proposed.clone()));
-                    let (name, superseded, metadata_only) =
-                        (*name, self.superseded.cut(), self.metadata_only);
-                    let seen = Some(self.sightings.seen(&self.catch_up.goal));
-                    tell(
-                        cx,
-                        ToVoter::Propose {
-                            name,
-                            base: None,
-                            change,
-                            elsewhere,
-                            prepared_floor,
-                            superseded,
-                            seen,
-                            metadata_only,
-                        },
-                    );
-                }
-                if let Some((name, _)) = self.published {
-                    tell(cx, ToVoter::Publish { name, tickets: Arc::default(), policy: None });
-                }
-            }
-            ToCutter::LacksRevision { floor } => {
-                self.surveyor.note_floor(&floor);
-                let revision = self.surveyor.revision().filter(|it| it.retained.floor.covers(&floor));
-                revision.inspect(|&it| tell(cx, ToVoter::Revise { revision: it.clone(), kept: None }));
-            }
-            ToCutter::LacksDirectory { term, step } if term == self.round.term => {
-                self.directory_requests.ask(from, step)
-            }
-            ToCutter::LacksDirectory { .. } => {}
-        }
-        cx.wake_now();
-    }
-
-    fn reported(&mut self, cx: &mut Context, from: NodeId, mut report: Box<Report>) {
-        cx.share_topology(from, report.topology);
-        if let Some((prepared_floor, floor)) = report.pledged.take() {
-            cx.raise_prepared_floor(Some(prepared_floor));
-            self.surveyor.note_floor(&floor);
-        }
-        self.join_known(cx, &mut report);
-        if report.node_report.as_ref().is_some_and(|node_report| !node_report.in_doubt.is_empty()) {
-            self.checks.want_a_revision();
-        }
-        report.elsewhere.take().inspect(|elsewhere| self.heard.join(elsewhere));
-        if let Some(policy) = report.policy.take() {
-            // The node takes this in before the round is judged.
-            cx.send(cx.me(), Message::Access(Box::new(Notice::Policy(policy))));
-        }
-        self.tickets.note(from, report.want);
-        let last = self.roster.participants.get(&from).and_then(|participant| participant.report.as_ref());
-        if last.is_none_or(|last| last.round.round <= report.round.round) {
-            self.roster.reported(cx.now(), from, report);
-        }
-    }
-
-    /// A node's offers leave out what its cut satisfies, so they are used only with that. A superseded cut is left out.
-    fn join_known(&mut self, cx: &mut Context, report: &mut Report) {
-        let Some(known) = report.known.take() else { return };
-        // Its node has yet to hear so.
-        let was_left_out = self.superseded.covers(&known)
-            && !self.base.covers(&known)
-            && !known.terms.contains_key(&self.round.term);
-        if !report.counts && (was_left_out || self.superseded.judge(cx, &known, &self.base)) {
-            return report.offers.clear();
-        }
-        if self.is_base_tentative && self.superseded.judge(cx, &self.base, &known) {
-            self.start_over();
-        }
-        if !self.base.covers(&known) {
-            self.checks.doubt(cx.next_id());
-        }
-        Arc::make_mut(&mut self.base).join(&known);
-        self.is_base_tentative &= !report.counts;
-    }
-
-    fn start_over(&mut self) {
-        self.base = Arc::default();
-        self.roster.drop_offers();
-    }
-
-    /// Has the disks' cuts judged by what the site is known to have published, if they may be superseded. Whether that
-    /// waits for another site.
-    fn awaits_judgement(&mut self, cx: &Context, quorum: &Quorum) -> bool {
-        let is_open = self.is_base_tentative && self.catch_up.waiting.is_some();
-        if !is_open || !superseded::is_suspect(cx, &self.roster, quorum, &self.base) {
-            return false;
-        }
-        let is_told = self
-            .catch_up
-            .told_at
-            .is_some_and(|at| self.sites.has_told_prepared_floor || cx.now() > at + PREPARED_FLOOR_COMES_IN);
-        if is_told && self.superseded.judge(cx, &self.base, &self.catch_up.published) {
-            self.start_over();
-        }
-        !is_told
-    }
-
-    pub fn cutter_call(&mut self, cx: &mut Context, from: NodeId, cutter_call: CutterCall) {
-        match cutter_call {
-            CutterCall::Digest(digest) => {
-                if digest.is_published {
-                    self.heard.published(from.site, &digest.cut);
-                }
-                self.sites.digest(cx, &mut self.roster, self.round.term, from, *digest)
-            }
-            CutterCall::Lasting(message) if from.site != cx.me().site => self.lasting(cx, from, message),
-            CutterCall::Tell(id, past, policy) if from.site != cx.me().site => {
-                self.catch_up.told(cx, from.site, id, *past, &policy);
-                self.wanted = true;
-            }
-            CutterCall::Lasting(_) | CutterCall::Tell(..) => {}
-            CutterCall::Flush { id, position, losses, via } => {
-                self.flushes.ask(cx, self.round.round, (from, position, id), losses, via);
-                self.wanted |= self.base.contains(position);
-                cx.hasten(position.lane, position.end);
-                self.hasten(cx, position.lane, position.end);
-            }
-            CutterCall::Floor(account) => self.surveyor.account(cx, from.site, *account),
-            CutterCall::Status(id) => {
-                self.status_calls.add(cx.now(), self.round.round, from, id);
-                self.wanted = true;
-            }
-        }
-        self.wanted |= self.roster.step > self.announced_step;
-        cx.wake_now();
-    }
-
-    fn lasting(&mut self, cx: &mut Context, from: NodeId, message: Lasting) {
-        match message {
-            // Only a majority is sure to have all that the site has stored.
-            Lasting::Ask(id) if self.quorate && self.has_had_quorum => {
-                let past = self.heard.past_of(cx, from.site, &self.base);
-                if let Some(to) =
-                    cx.way_to(from.site, self.sites.contacts(cx.now(), &self.roster).get(&from.site).copied())
-                {
-                    self.heard.tell(cx, to, id, past);
-                }
-            }
-            Lasting::Ask(_) => {}
-            Lasting::Tell(id, past) => {
-                self.cutter_call(cx, from, CutterCall::Tell(id, past, Default::default()))
-            }
-            Lasting::Published(cut) => self.heard.published(from.site, &cut),
-        }
     }
 
     pub fn status(&mut self, cx: &Context) -> Status {
@@ -497,224 +310,5 @@ impl Cutter {
             Phase::Polling | Phase::Storing(_) if heartbeat_due => self.poll(cx),
             _ => {}
         }
-    }
-
-    fn begin(&mut self, cx: &mut Context) {
-        self.round.round += 1;
-        self.tickets.begin_round();
-        self.round_limiter.begin(cx.now(), &self.base, self.status_calls.are_waiting());
-        (self.phase, self.began, self.wanted) = (Phase::Polling, cx.now(), false);
-        self.poll(cx);
-    }
-
-    fn spread(&self, cx: &mut Context, message: &ToVoter) {
-        let members: Vec<_> =
-            self.roster.participants.iter().map(|(&node, participant)| (node, participant.prompt)).collect();
-        relay::spread(cx, &members, message);
-    }
-
-    fn poll(&mut self, cx: &mut Context) {
-        let echo = echo(&self.roster, self.polled, cx.now());
-        (self.polled, self.quorate) = (cx.now(), self.roster.reports().count() >= cx.majority());
-        if self.polled > self.began && matches!(self.phase, Phase::Polling) {
-            // The heads of groups may be what is failing.
-            self.roster.participants.values_mut().for_each(|participant| participant.prompt = false);
-        }
-        let announced = std::mem::replace(&mut self.announced_step, self.roster.step);
-        let (waiting, admitting) = (self.catch_up.waiting.is_some(), self.tickets.are_admitting());
-        let is_unheard = |&node: &NodeId| self.roster.presence(node) != Presence::Up;
-        let poll = Poll {
-            seen: self.sightings.seen(&self.catch_up.goal),
-            round: self.round,
-            quorate: self.quorate,
-            precedence: self.precedence,
-            waiting,
-            unheard: cx.members().filter(is_unheard).collect(),
-            echo,
-            policy: (admitting || !cx.is_caught_up()).then_some(cx.policy_digest()),
-            admitting,
-            busy: self.progressed && self.roster.participants.len() > relay::DIRECT_UP_TO,
-            published: self.published.as_ref().map(|&(name, _)| name),
-            recalled_all: self.has_recalled_all(cx),
-            clock: self.roster.clock(cx),
-            topology: cx.topology_stamp(),
-            news: directory_requests::for_all(self.roster.news(announced, None)),
-            contacts: self.sites.contacts(cx.now(), &self.roster),
-            bandwidth_shares: link_sharing::bandwidth_shares(
-                cx,
-                self.roster.reports().map(|(_, report)| &report.demands),
-            ),
-            index_wait: Pressure::of_site(self.roster.reports().filter_map(|(_, report)| report.index_wait)),
-            unindexed: self.gate.overdue(cx.now(), cx.pace().feed_patience()),
-            stranded: self.stranded.iter().copied().filter(|it| it.0.author().site == cx.me().site).collect(),
-            is_brief: self.round_limiter.is_brief,
-            remote_cut: self.remote_cut.clone(),
-            revision: self.surveyor.revision().map_or(0, |revision| revision.id),
-            awaits_sweeps: self.checks.are_awaited(cx.now()),
-            metadata_only: self.metadata_only,
-        };
-        self.wanted |= poll.busy;
-        self.spread(cx, &ToVoter::Poll(Arc::new(poll)));
-    }
-
-    fn has_recalled_all(&self, cx: &Context) -> bool {
-        let recent = self.roster.reports().filter(|(_, report)| report.round.round + 2 >= self.round.round);
-        recent.count() == self.roster.participants.len()
-            && self
-                .published
-                .as_ref()
-                .is_some_and(|(_, cut)| descends(cut, &self.base) && self.sites.has_recalled_all(cx, cut))
-    }
-
-    fn try_to_cut(&mut self, cx: &mut Context) {
-        let round = self.round;
-        let has_reported =
-            |participant: &Participant| participant.report.as_ref().is_some_and(|it| it.round == round);
-        let prompt = self.roster.participants.values().filter(|participant| participant.prompt);
-        let missing = prompt.clone().filter(|participant| !has_reported(participant)).count();
-        // At a large site some node is always late, and its lanes can go in the next round.
-        let patience = if missing <= prompt.count() / 8 { cx.pace().round / 4 } else { cx.pace().round };
-        let latest =
-            self.began + patience.min(ms(100)) + self.round_limiter.patience.min(cx.pace().suspicion / 2);
-        if missing > 0 && cx.now() < latest {
-            return cx.wake_at(latest);
-        }
-        let Some(quorum) = Quorum::of(cx, &self.roster, round) else { return };
-        let is_vouched = self.roster.reports_to(round).any(|(_, report)| report.is_vouched);
-        let unrecovered = self.superseded.unrecovered(&self.roster, &self.base);
-        // A retired site may have shown this one's stranded logs, which are no reason to wait for ever.
-        let reached = self.catch_up.waiting.map(|_| stranded::released(&self.base, &self.stranded));
-        let reached = reached.as_ref().unwrap_or(&self.base);
-        let is_sure = self.catch_up.is_sure(cx, &quorum, is_vouched, reached, unrecovered);
-        (self.quorate, self.has_had_quorum) = (true, true);
-        for participant in self.roster.participants.values_mut() {
-            let late = participant.report.as_ref().is_some_and(|it| it.round.round + 1 == round.round);
-            // A node that only just missed the last round is waited for again now and then.
-            participant.prompt =
-                has_reported(participant) || (late && !participant.prompt && round.round.is_multiple_of(8));
-        }
-        if self.awaits_judgement(cx, &quorum) {
-            self.phase = Phase::Idle;
-            return;
-        }
-        self.is_base_tentative = false;
-        self.extend(cx);
-        if !self.round_limiter.is_brief {
-            self.stranded = stranded::find(cx, &self.roster, &self.sites, &self.base);
-        }
-        self.sites.recall(&mut self.base);
-        self.metadata_only = self.checks.has_metadata_only_copies(cx, &self.roster);
-        self.wanted |=
-            is_sure && self.flushes.judge(cx, &self.roster, &mut self.checks, round.round, &self.base);
-        self.progressed = self.proposed.as_ref().is_none_or(|(_, cut)| *cut != self.base);
-        // The cut that reaches the goal is judged in the next round.
-        self.wanted |= self.progressed && !is_sure;
-        self.heard.flushed(cx, self.flushes.done());
-        let elsewhere = self.heard.take_change(cx);
-        let is_settled = !self.progressed && self.proposed == self.published;
-        if is_settled && elsewhere.is_none() && !self.tickets.are_admitting() {
-            return self.publish(cx);
-        }
-        assert!(quorum.voters.len() >= cx.majority(), "a cut is proposed to a majority");
-        assert!(self.proposed.as_ref().is_none_or(|(_, last)| self.base.covers(last)), "a cut went back");
-        Arc::make_mut(&mut self.base).terms.insert(round.term, round.round);
-        let (base, change) = match self.proposed.replace((round, self.base.clone())) {
-            Some((name, cut)) => (Some(name), Arc::new(self.base.change_from(&cut))),
-            None => (None, self.base.clone()),
-        };
-        let prepared_floor = Some(&cx.floor().pledge.prepared_floor)
-            .filter(|prepared_floor| {
-                base.is_none() || self.tickets.are_admitting() || !self.base.covers(prepared_floor)
-            })
-            .cloned();
-        let (superseded, metadata_only) =
-            (self.superseded.cut().filter(|_| base.is_none()), self.metadata_only);
-        let seen =
-            self.progressed.then(|| self.sightings.seen(&self.catch_up.goal)).filter(|it| !it.is_empty());
-        self.spread(
-            cx,
-            &ToVoter::Propose {
-                name: round,
-                base,
-                change,
-                elsewhere,
-                prepared_floor,
-                superseded,
-                seen,
-                metadata_only,
-            },
-        );
-        self.phase = Phase::Storing(Storing::new(cx, quorum.voters));
-    }
-
-    /// Takes every lane as far as it is sealed and indexed, and holds back what lacks a dependency.
-    fn extend(&mut self, cx: &mut Context) {
-        let replicas = self.roster.reports().filter_map(|(node, it)| Some((node, it.indexed.as_deref()?)));
-        let limits = self.gate.limits(Sets::at(cx), replicas);
-        let indexed = |lane| limits.of(lane).max(self.base.upto(lane));
-        self.remote_cut = remote_cut::survey(cx, &self.roster, &self.sites, indexed);
-        let mut by_lane = BTreeMap::<LaneId, &Offer>::new();
-        for offer in self.roster.reports().flat_map(|(_, report)| &report.offers) {
-            let best = by_lane.entry(offer.lane).or_insert(offer);
-            *best = if offer.upto > best.upto { offer } else { best };
-        }
-        let allowed = |offer: &Offer| offer.upto.min(indexed(offer.lane));
-        let ready = |lane| by_lane.get(&lane).map_or(0, |offer| allowed(offer)).max(self.base.upto(lane));
-        let offers: Vec<_> = by_lane.values().map(|&offer| (offer, allowed(offer))).collect();
-        self.gate.note_held(cx.now(), &offers);
-        self.wanted |= limits.will_rise && self.gate.is_holding();
-        let mut base = Cut::clone(&self.base);
-        base.share_with(&cx.cuts().known);
-        let (prepared_floor, goal, is_waiting) =
-            (cx.floor().pledge.prepared_floor.clone(), &self.catch_up.goal, self.catch_up.waiting.is_some());
-        let had_shown = |position| prepared_floor.contains(position) || goal.contains(position);
-        self.late.review(
-            cx,
-            (&self.roster, &self.sites, &mut self.checks),
-            (&base, self.surveyor.floor(), self.surveyor.promised()),
-            &offers,
-            had_shown,
-        );
-        // A site that waits cannot sweep.
-        let has_late = |theirs: &Cut| !is_waiting && self.late.waiting.iter().any(|&it| theirs.contains(it));
-        adoption::adopt(cx, &self.sites, &mut base, ready, has_late);
-        if late::takes_unseen(&self.base, &base, &by_lane) {
-            self.checks.doubt(cx.next_id());
-        }
-        self.barred = unchecked::barred(&offers, |position, bearer| {
-            let is_shown_elsewhere = || cx.cuts().elsewhere.0.values().any(|cut| cut.contains(position));
-            self.catch_up.lets_pass(cx, bearer, position)
-                || had_shown(position)
-                || self.superseded.contains(position)
-                || is_shown_elsewhere()
-        });
-        let is_barred = |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
-        let mut cut = closure::extend(&base, &offers, &cx.topology().lost, &prepared_floor, is_barred);
-        // What follows a declaration sorts after it, also if its time is another site's. No typo uses up the clock.
-        let declared = cx.topology().lost.iter().map(|lost| lost.time).max().unwrap_or(0);
-        cut.time = cut.time.max(declared.min(cx.wall().saturating_add(MOST_AHEAD)));
-        self.late.note_taken(cx, &mut self.checks, &cut);
-        self.base = Arc::new(cut);
-        self.sightings.note(cx, &base, &offers, &self.base);
-    }
-
-    /// Ends a round whose cut a majority has stored. While the site waits, the tickets stay for a later one.
-    fn publish(&mut self, cx: &mut Context) {
-        if self.catch_up.waiting.is_some() {
-            self.phase = Phase::Idle;
-            return;
-        }
-        self.published = self.proposed.clone();
-        self.flushes.confirm(cx);
-        let policy = self.tickets.are_admitting().then(|| cx.policy().clone());
-        let tickets = self.tickets.take_served();
-        if let Some((name, cut)) =
-            self.published.as_ref().filter(|(name, _)| *name == self.round || !tickets.is_empty())
-        {
-            assert!(cut.covers_name(*name), "a published cut has its own name");
-            self.spread(cx, &ToVoter::Publish { name: *name, tickets: Arc::new(tickets), policy });
-        }
-        (self.phase, self.published_at) = (Phase::Idle, cx.now());
-        self.wanted |= self.roster.step > self.announced_step;
     }
 }

@@ -1,0 +1,54 @@
+//! Hands each outcome of a disk job to the roles that wait for it.
+
+use plait_model::disk::Outcome;
+
+use crate::Node;
+use crate::copies::outcomes;
+use crate::round::topologies;
+use crate::state::io::Output;
+
+impl Node {
+    pub(super) fn disk_outcome(&mut self, outcome: Outcome) {
+        let cx = &mut self.cx;
+        match outcome {
+            Outcome::Synced { lane, range } => {
+                self.copies.synced(lane, range.end);
+                self.reclaimer.synced(cx, lane, range);
+                self.holder.confirm_copies(cx);
+            }
+            Outcome::NoRoom { lane } => {
+                outcomes::no_room(cx, lane);
+                self.holder.no_room(lane);
+            }
+            Outcome::Blocks { id, blocks } => self.holder.blocks_read(cx, id, blocks),
+            Outcome::Batches { id, batches } => {
+                self.reclaimer.supplier.read(cx, id, &batches);
+                self.reclaimer.surplus.read(cx, id, &batches);
+                self.shipper.read(cx, id, &batches)
+            }
+            Outcome::Outlines { id, outlines } => {
+                cx.seals_read(id, &outlines);
+                self.home.surveyor.outlines_read(cx, id, &outlines);
+                self.holder.outlines_read(cx, id, &outlines)
+            }
+            Outcome::TopologySaved(topology) => topologies::saved(cx, &topology),
+            Outcome::CutSaved { id } => self.voter.cut_saved(cx, id),
+            Outcome::PolicySaved { id } => self.guard.policy_saved(cx, id),
+            Outcome::PledgeSaved { id } => self.member.pledge_saved(cx, id),
+            Outcome::NoteChanged { node, id } => {
+                let deferred = self.voter.absences.changed(cx, node, id);
+                deferred.into_iter().for_each(|(from, message)| self.receive(from, message))
+            }
+            Outcome::Damaged { lane, range } => self.reclaimer.damaged(cx, lane, range),
+            Outcome::Released { lane, ranges } => self.reclaimer.released(cx, lane, &ranges),
+            Outcome::Truncated { .. } => unreachable!("the tail recovery awaits it"),
+            Outcome::Thinner { lane, range } => outcomes::thinner(cx, lane, range),
+            Outcome::Freed { id, put_off, total, lacking } => {
+                self.reclaimer.sweeper.freed(cx, id, put_off, (total, lacking))
+            }
+            Outcome::Scraps(scraps) => outcomes::scraps(cx, scraps),
+            Outcome::Space { free, total } => outcomes::space(cx, free, total),
+            Outcome::Broken(reason) => cx.emit(Output::Halt(format!("the disk is out of service: {reason}"))),
+        }
+    }
+}
