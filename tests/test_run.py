@@ -175,21 +175,40 @@ def test_tmpdir_may_lie_in_the_mount(cluster, container, tmp_path):
     assert cluster.run("arden", *command, env={**os.environ, "TMPDIR": tmp_path}).stdout == b"b'x'\n"
 
 
-def test_a_slurm_step_does_not_take_an_empty_token_for_none(cluster, container, tmp_path):
-    def step(**env):
-        path = f"{Path(BINARY).parent}:{os.environ['PATH']}"
+@pytest.fixture
+def slurm_step(cluster, container, tmp_path):
+    """Starts a script as `sbatch` would."""
+
+    def start(script, **more):
         env = {
             **os.environ,
-            "PATH": path,
+            "PATH": f"{Path(BINARY).parent}:{os.environ['PATH']}",
             "PLAIT_CONFIG": cluster.config("arden"),
+            "PLAIT_DIR": tmp_path / "work",
             "SLURM_JOB_ID": "1",
-            **env,
+            **more,
         }
-        command = ["bash", EXAMPLES / "slurm/step.sbatch", container, "echo", "ran"]
-        return subprocess.run(command, env=env, cwd=tmp_path, stdout=subprocess.PIPE).stdout
+        command = ["bash", EXAMPLES / "slurm/step.sbatch", container, "sh", "-ec", script]
+        return subprocess.Popen(command, env=env, cwd=tmp_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+    return start
+
+
+def test_a_slurm_step_does_not_take_an_empty_token_for_none(slurm_step, tmp_path):
+    def step(**env):
+        return slurm_step("echo ran", **env).communicate()[0]
 
     assert step() == step(AFTER=(tmp_path / "plait-1.token").read_text().strip()) == b"ran\n"
     assert step(AFTER="") == b""
+
+
+def test_a_slurm_step_follows_the_absolute_links_of_one_that_runs_beside_it(slurm_step):
+    if subprocess.run(["unshare", "--map-current-user", "--mount", "true"]).returncode:
+        pytest.skip("needs namespaces")
+    with slurm_step('echo data > file; ln -s "$PWD/file" link; echo made; cat') as first:
+        assert first.stdout.readline() == b"made\n"
+        assert slurm_step("cat link", SLURM_JOB_ID="2").communicate()[0] == b"data\n"
+    assert first.returncode == 0
 
 
 def test_its_own_failures_have_their_own_codes(cluster, container, tmp_path):
