@@ -88,7 +88,7 @@ Each claim was attacked again with a rule that needs no new guess. Three neighbo
 Only an explicit commit would differ, and pandas, Arrow and DuckDB make none. What such a half replaces can be made recoverable only by keeping old versions.
 
 `os._exit` runs no handler, raises no audit event and never returns, so an open file cannot act. Wrapping it in every process, as in `multiprocessing`'s workers, would
-catch the calls that go through that attribute. It was not done: programs call it to end at once, as a watchdog does, and the wrapper would wait for the network.
+catch the calls that go through that attribute. At first that was declined: programs call it to end at once, as a watchdog does, and the wrapper would wait for the network. [A bounded wait](bugs/saving/os_exit_keeps_open_files_and_its_status.md) answers that.
 `_exit` from C and `SIGKILL` would pass it anyway. Writing each byte to the site before `write` returns would cover them all, at a round trip for each call.
 
 A second reader refuted two rows in part. Wrapping `sys.exit`, so that it raises a subclass of `SystemExit` that notes when the interpreter reads its code, told 0 from 1

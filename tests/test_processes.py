@@ -2,7 +2,6 @@
 
 import multiprocessing
 import os
-import posix
 import signal
 import subprocess
 import sys
@@ -131,7 +130,6 @@ def test_a_worker_that_leaves_a_file_open_fails(arden):
         worker.join(PATIENCE)
         assert worker.exitcode == code
     parents.discard()
-    assert os._exit is posix._exit
 
 
 def test_the_interpreter_exits_while_a_daemon_thread_waits(cluster, container):

@@ -6,7 +6,9 @@ import contextlib
 import gc
 import gzip
 import json
+import os
 import random
+import signal
 import subprocess
 import sys
 import threading
@@ -19,6 +21,7 @@ import plait
 import pytest
 from harness import PATIENCE, eventually, noise
 from test_fsspec_safety import OLD, OPENERS, fs, name, plain, write  # noqa: F401
+from test_known_issues import BROKEN, PROMISE
 
 # ruff: noqa: F811
 
@@ -228,6 +231,70 @@ def test_a_worker_keeps_the_file_that_it_leaves_open(fs, name, kept):
         sys.exit(worker.exitcode)"""
     assert subprocess.run([sys.executable, "-c", program], capture_output=True).returncode == 1
     assert kept() == [("f", b"bytes")]
+
+
+@pytest.mark.parametrize("mode, code", [("w", 0), ("a", 0), ("w+", 7)])
+def test_os_exit_keeps_open_files_and_its_status(fs, name, kept, mode, code):
+    program = f"""if True:
+        import fsspec, os
+        file = fsspec.filesystem("plait").open({name!r}, {mode!r})
+        file.write("bytes")
+        os._exit({code})"""
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert (done.returncode, "not saved" in done.stderr, fs.cat(name)) == (code, True, OLD)
+    eventually(lambda: kept() == [("f", b"bytes")], "the kept file")
+
+
+def run_with_local_copies(program, folder):
+    """Its exit code, and the bytes of each local copy, which its messages must name."""
+    env = {**os.environ, "TMPDIR": str(folder)}
+    done = subprocess.run([sys.executable, "-c", program], env=env, capture_output=True, timeout=PATIENCE)
+    copies = list(folder.glob("plait-unsaved-*"))
+    assert all(bytes(it) in done.stderr and it.stat().st_mode & 0o777 == 0o600 for it in copies), done.stderr
+    return done.returncode, [it.read_bytes() for it in copies]
+
+
+@pytest.mark.parametrize("mode", ["wb", "w+b"])
+def test_a_local_file_gets_the_bytes_that_the_site_refuses(cluster, container, fs, name, tmp_path, mode):
+    eventually(lambda: b"all 9 nodes" in cluster.admin("quota", container, "--bytes", "1KiB").stdout)
+    program = f"""if True:
+        import fsspec, random
+        with fsspec.open("plait://{name}", {mode!r}) as file:
+            file.write(random.Random(0).randbytes(1 << 20))
+            file.seek(1)
+            file.write(b"header")
+            file.truncate(2 << 20)"""
+    data = random.Random(0).randbytes(MIB)
+    code, copies = run_with_local_copies(program, tmp_path)
+    assert (code, copies == [data[:1] + b"header" + data[7:] + bytes(MIB)]) == (1, True)
+
+
+@pytest.fixture
+def exit_at_a_silent_site(new_cluster, tmp_path):
+    """Writes so many bytes, stops the site and calls `os._exit(3)`."""
+    cluster = new_cluster("--sites=arden")
+    pids = [cluster.pid(node) for node in cluster.nodes("arden")]
+    program = f"""if True:
+        import os, plait, signal
+        session = plait.connect({str(cluster.config("arden"))!r}, "c", timeout=3600)
+        (file := session.writer("f")).write(b"x" * SIZE)
+        for pid in {pids}:
+            os.kill(pid, signal.SIGSTOP)
+        os._exit(3)"""
+    yield lambda size: run_with_local_copies(program.replace("SIZE", str(size)), tmp_path)
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+
+
+def test_os_exit_does_not_wait_out_a_silent_site(exit_at_a_silent_site):
+    assert exit_at_a_silent_site(5) == (3, [b"xxxxx"])
+
+
+@pytest.mark.xfail(raises=BROKEN, strict=True, reason="a known issue")
+def test_a_large_file_that_fails_in_an_outage_is_kept_whole(exit_at_a_silent_site):
+    _, (copy,) = exit_at_a_silent_site(MIB + 5)
+    assert copy[MIB:] == b"xxxxx"
+    assert set(copy) == set(b"x"), PROMISE
 
 
 def test_a_dropped_file_is_saved_only_where_it_replaces_nothing(fs, container, kept):

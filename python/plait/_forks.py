@@ -45,13 +45,19 @@ def release(holder: Leasing) -> None:
     _leasing.pop(id(holder), None)
 
 
-def _fail_exit_if_owing() -> None:
-    """A worker ends with `os._exit`, which skips the handlers that keep and report unsaved files."""
-    plain_exit, report_debts, keep_open_files = os._exit, _native.report_debts, _native.keep_open_files
+_plain_exit = os._exit
+
+
+def _wrap_exit(is_worker: bool) -> None:
+    """`os._exit` skips the handlers that keep and report unsaved files.
+
+    It is a worker's ordinary end. Any other caller wants to end soon, and with the status that it gives.
+    """
+    plain_exit, report_debts, keep_open_files = _plain_exit, _native.report_debts, _native.keep_open_files
 
     def _exit(status: int) -> NoReturn:
-        keep_open_files()
-        plain_exit(1 if status == 0 and report_debts() else status)
+        keep_open_files(is_worker)
+        plain_exit(1 if report_debts() and is_worker and status == 0 else status)
 
     # A pickle finds it by these.
     _exit.__module__, _exit.__qualname__ = "os", "_exit"
@@ -59,7 +65,7 @@ def _fail_exit_if_owing() -> None:
 
 
 def _in_worker(_: object) -> None:
-    _fail_exit_if_owing()
+    _wrap_exit(is_worker=True)
     wanted = defaultdict(list)
     for reference in list(_leasing.values()):
         # The first read tries again, and has somebody to raise to.
@@ -72,5 +78,4 @@ def _in_worker(_: object) -> None:
 
 # Not after every fork: most other children run a command at once.
 multiprocessing.util.register_after_fork(_in_worker, _in_worker)
-if multiprocessing.parent_process():
-    _fail_exit_if_owing()
+_wrap_exit(is_worker=multiprocessing.parent_process() is not None)

@@ -44,7 +44,7 @@ def keep_and_tell(keep: Callable[[str], bool | None], why: str) -> str:
     try:
         is_kept = keep(why)
     except Exception as error:  # The program must hear of the file whatever happens.
-        return f"{why}. Not all of its bytes could be kept: {error}"
+        return f"{why}. Not all of its bytes could be kept at the site: {error}"
     if is_kept is None:
         return f"{why}. Its bytes are on their way to `plait lost`"
     return f"{why}. `plait lost` has its bytes" if is_kept else why

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::ops::Range;
+use std::path::PathBuf;
 
 use futures::future::{BoxFuture, FutureExt};
 use plait_client::{Error, Extent, Session, Upload};
@@ -216,6 +217,39 @@ impl Contents {
         }
         self.position = to;
         Ok(())
+    }
+
+    /// Copies the parts that have not streamed to a local file, each at its offset, and says where they are.
+    pub fn keep_locally(&mut self) -> String {
+        let has_streamed = |part: &(u64, Source)| matches!(part.1, Source::Stream(at) if at < self.sent);
+        let which = match self.parts.values().any(has_streamed) {
+            true => "those that had not been sent, with zeros for the others",
+            false => "them all",
+        };
+        match self.copy_unsent() {
+            Ok(path) => format!("The local file {path:?} has {which}"),
+            Err(error) => format!("A local copy failed too: {error}"),
+        }
+    }
+
+    fn copy_unsent(&mut self) -> std::io::Result<PathBuf> {
+        let mut copy = tempfile::Builder::new().prefix("plait-unsaved-").tempfile()?;
+        for (&start, &(end, source)) in &self.parts {
+            match source {
+                Source::Stream(at) => {
+                    let [from, to] = [at, at + end - start].map(|it| it.saturating_sub(self.sent));
+                    copy.seek(SeekFrom::Start(end - (to - from)))?;
+                    copy.write_all(&self.tail[from as usize..to as usize])?;
+                }
+                Source::Spool => {
+                    copy.seek(SeekFrom::Start(self.spool.seek(SeekFrom::Start(start))?))?;
+                    std::io::copy(&mut (&mut self.spool).take(end - start), &mut copy)?;
+                }
+            }
+        }
+        copy.as_file().set_len(self.len)?;
+        copy.as_file().sync_all()?;
+        Ok(copy.keep()?.1)
     }
 
     /// Leaves the whole file in `upload`. A file that has streamed gets one try, which must not be dropped halfway.

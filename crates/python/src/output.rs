@@ -14,7 +14,7 @@ use plait_client::{Error, Session};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use tokio::runtime::Runtime;
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Mutex, MutexGuard, Notify};
 
 use crate::blocking::{Owned, block, runtime};
 use crate::contents::Contents;
@@ -32,6 +32,8 @@ struct File {
     runtime: &'static Runtime,
     /// `None` once it has ended.
     contents: Arc<Mutex<Option<Contents>>>,
+    /// The process can wait no longer for the site to keep the bytes.
+    out_of_time: Notify,
 }
 
 impl File {
@@ -51,6 +53,16 @@ impl File {
 
     async fn keep_contents(&self, contents: Option<Contents>, why: &str) -> Result<bool, Error> {
         let Some(mut contents) = contents.filter(|it| it.is_changed && it.len > 0) else { return Ok(false) };
+        let kept = tokio::select! {
+            kept = self.keep_at_site(&mut contents, why) => kept.map_err(|error| error.to_string()),
+            () = self.out_of_time.notified() => Err("the site did not answer in time".into()),
+        };
+        let Err(error) = kept else { return Ok(true) };
+        let copy = self.runtime.spawn_blocking(move || contents.keep_locally()).await;
+        Err(Error::Local(format!("{error}. {}", copy.unwrap_or_else(|error| error.to_string()))))
+    }
+
+    async fn keep_at_site(&self, contents: &mut Contents, why: &str) -> Result<(), Error> {
         let assembled = contents.assemble().await;
         let why = match assembled {
             Ok(()) => why,
@@ -62,21 +74,26 @@ impl File {
         upload.keep(&self.target.path, why).await?.await?;
         // The bytes are safe by now. This only lets a `plait lost` that starts at once find them.
         _ = tokio::time::timeout(PATIENCE, self.target.session.publish()).await;
-        assembled.map(|()| true)
+        assembled
     }
 
     fn report(&self, error: &Error) {
         let path = &self.target.path;
-        let _ =
-            writeln!(std::io::stderr(), "plait: not all unsaved bytes of {path:?} could be kept: {error}");
+        let _ = writeln!(
+            std::io::stderr(),
+            "plait: not all unsaved bytes of {path:?} could be kept at the site: {error}"
+        );
     }
 }
 
-/// Keeps the bytes of this process's files that `is_meant` chooses, and gives the wait for that.
-fn keep_each(why: &str, is_meant: impl Fn(&File) -> bool) -> impl FnOnce(Duration) + Send + 'static {
+fn open_files() -> Vec<Arc<File>> {
     let open = OPEN.lock().expect("no holder panics");
-    let ours = open.values().filter(|(pid, _)| *pid == process::id()).filter_map(|(_, file)| file.upgrade());
-    let work: Vec<_> = ours.filter(|it| is_meant(it)).map(|it| (it.clone().keep(why.into()), it)).collect();
+    open.values().filter(|(pid, _)| *pid == process::id()).filter_map(|(_, file)| file.upgrade()).collect()
+}
+
+/// Keeps the bytes of `files`, and gives the wait for that.
+fn keep_each(files: Vec<Arc<File>>, why: &str) -> impl FnOnce(Duration) + Send + 'static {
+    let work: Vec<_> = files.into_iter().map(|it| (it.clone().keep(why.into()), it)).collect();
     move |patience| {
         let began = std::time::Instant::now();
         for (answered, file) in work {
@@ -89,18 +106,30 @@ fn keep_each(why: &str, is_meant: impl Fn(&File) -> bool) -> impl FnOnce(Duratio
 
 /// For a session that is about to end, and to take along what its files have sent.
 pub fn keep_files_of(py: Python<'_>, session: &Session, may_wait: bool) {
-    let wait = keep_each("its session was closed first", |file| file.target.session.id() == session.id());
+    let mut files = open_files();
+    files.retain(|file| file.target.session.id() == session.id());
+    let wait = keep_each(files, "its session was closed first");
     py.detach(|| wait(if may_wait { Duration::MAX } else { PATIENCE }));
 }
 
 /// For a process that is about to end. Not every file that is left open is finalised.
+///
+/// Unless it `may_wait`, the site has [`PATIENCE`] to take the bytes, and then the local disk has as long.
 #[pyfunction]
-pub fn keep_open_files() {
-    keep_each("the process ended before the file was closed", |_| true)(Duration::MAX);
+pub fn keep_open_files(may_wait: bool) {
+    let files = open_files();
+    for file in files.iter().filter(|_| !may_wait).cloned() {
+        file.runtime.spawn(async move {
+            tokio::time::sleep(PATIENCE).await;
+            file.out_of_time.notify_one();
+        });
+    }
+    let wait = keep_each(files, "the process ended before the file was closed");
+    wait(if may_wait { Duration::MAX } else { 2 * PATIENCE });
 }
 
 extern "C" fn at_exit() {
-    keep_open_files();
+    keep_open_files(true);
 }
 
 fn ended() -> Error {
@@ -136,8 +165,8 @@ impl Output {
         AT_EXIT.call_once(|| _ = unsafe { pyo3::ffi::Py_AtExit(Some(at_exit)) });
         let target = upload.target(py)?.clone();
         let contents = Arc::new(Mutex::new(Some(Contents::new(target.session.clone(), is_readable, buffer))));
-        let (file, number) =
-            (Arc::new(File { target, runtime: runtime(py)?, contents }), NEXT.fetch_add(1, Relaxed));
+        let file = Arc::new(File { target, runtime: runtime(py)?, contents, out_of_time: Notify::new() });
+        let number = NEXT.fetch_add(1, Relaxed);
         OPEN.lock().expect("no holder panics").insert(number, (process::id(), Arc::downgrade(&file)));
         Ok(Self { file: Owned::new(file), number })
     }

@@ -13,4 +13,4 @@
 | Make a shared `fcntl` lock exclusive among mounts once its holder has changed the file through a mapping | LMDB's second opener would wait for the first to close. But so would the readers of any program that writes through a mapping and then downgrades its lock. And two openers that both waited get the shared lock before either has changed a page. |
 | Refuse by the name `lock.mdb` | The name is the program's choice with `MDB_NOSUBDIR`, and SQLite's WAL mode and others have the same need. |
 
-**Test.** None. The manual says to use such a database from one mount.
+**Test.** The test of this name in `tests/test_known_mount_issues.py`, expected to fail: both writers are inside a transaction at once. The manual says to use such a database from one mount.

@@ -7,7 +7,7 @@ exit code was 0.
 
 **Cause.** Such a worker ends with `os._exit`, which runs neither finalisers nor the C library's exit handlers.
 
-**Fix.** In a worker, Plait wraps `os._exit`, which names the file and turns 0 into 1. Wrapping it in every process was tried: it
-changed the status of programs that call it on purpose, and which lose local buffers too. A pool does not look at its workers' exit codes, so there only the message shows.
+**Fix.** In a worker, Plait wraps `os._exit`, which names the file and turns 0 into 1. Doing that in every process was tried: it
+changed the status of programs that call it on purpose, and which lose local buffers too. There it [only keeps and warns](os_exit_keeps_open_files_and_its_status.md). A pool does not look at its workers' exit codes, so there only the message shows.
 
 **Test.** The test of this name in `tests/test_processes.py`.
