@@ -10,6 +10,8 @@ One machine cannot answer these, since its nodes share one disk, one kernel and 
 4. On 15: is the history checker clean at that rate, when machines really lose power?
 5. On 30, so that two or three are starved: does a slow acknowledgement wait for its own disk, its partner, the node's lock or its thread? Which remedy gains what?
 6. On 498 again: do spare copies, moves without a pause and the node's inbox hold at sites of 166 nodes, and what is left of the gap to the bare path?
+7. On 30: which savings in a commit's packets pay where a packet is dear? Is the mixed size fresh, and how long does a site take to catch up?
+8. On 498, a third time: which machines make the slow acknowledgements, what rate is fresh, and what do faults cost at that size?
 
 `bench/machines.py` ran every step, with default settings, twelve writer processes on each machine, and round trips of 40, 90 and 150 ms. Each table is one set of
 machines, in order, so only its own rows compare. Warm-up runs of 8 to 15 s are left out; their acknowledgement p99 was 23 to 913 ms. *Stolen* is the processor time
