@@ -13,6 +13,7 @@ import os
 import resource
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -99,6 +100,15 @@ class Turn:
             self.stack.callback(shutil.rmtree, self.dir)
             return self.bare() if self.step.bare else self.hand_off()
 
+    def agree_on_start(self) -> int:
+        """Meanwhile sends each machine of the site a packet, since a network can be slow with the first."""
+        start, first = self.meeting.moment(self.lead), self.me - self.me % self.per_site
+        for host in self.hosts[first : first + self.per_site]:
+            family, kind, *_, address = socket.getaddrinfo(host, self.port, type=socket.SOCK_DGRAM)[0]
+            with socket.socket(family, kind) as sender:
+                sender.sendto(b"", address)
+        return start
+
     def deploy(self, _: list[None]) -> list[dict[str, str]]:
         """Makes a cluster, and returns each machine's files."""
         cluster, hosts = self.dir / "cluster", self.dir / "hosts"
@@ -127,7 +137,7 @@ class Turn:
         node, plait = self.start_node(), [str(self.program), f"--config={self.dir / 'client.toml'}"]
         if self.me % self.per_site == 0:
             output_of(*plait, "health", "--strict", "--wait=5m")
-        start = self.meeting.moment(self.lead)
+        start = self.agree_on_start()
         if self.me == 0:
             print(f"{step.text} starts at {start}", file=sys.stderr, flush=True)
         run = [
@@ -165,7 +175,7 @@ class Turn:
         return report
 
     def bare(self) -> Report:
-        start = self.meeting.moment(self.lead)
+        start = self.agree_on_start()
         hosts = ",".join(f"{host}:{self.port}" for host in self.hosts)
         load = [
             f"--rate={self.step.rate * len(self.hosts)}",
@@ -207,7 +217,7 @@ class Turn:
             node.send_signal(signal.SIGCONT)
 
     def merge(self) -> Report:
-        """The report on the first machine, and nothing on the others."""
+        """The report on the first machine, and nothing on the others. Each keeps one of its own part."""
 
         def add_up(results: list[str]) -> list[Report]:
             files = {self.dir / f"{number}.result": result for number, result in enumerate(results) if result}
@@ -220,6 +230,8 @@ class Turn:
             return [json.loads(merged.stdout or "{}"), *({} for _ in results[1:])]
 
         file = self.dir / "result"
+        own = subprocess.run([self.program, "bench", "merge", "--json", file], capture_output=True)
+        Path(f"{self.prefix}.own").write_bytes(own.stdout)
         report: Report = self.meeting.hold(
             base64.b64encode(file.read_bytes() if file.exists() else b"").decode(), add_up
         )

@@ -39,6 +39,10 @@ impl Latency {
         self.0.len()
     }
 
+    pub fn count_over(&self, ms: f64) -> u64 {
+        self.count() - self.0.count_between(0, (ms * 1000.0) as u64)
+    }
+
     pub fn mean_ms(&self) -> f64 {
         self.0.mean().round() / 1000.0
     }

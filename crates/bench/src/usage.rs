@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
-use crate::rounded;
+use crate::handoff::ACK_P99_MS;
+use crate::{Latency, rounded};
 
 /// The cost of one run's timed window.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,8 +22,8 @@ pub struct Usage {
     pub machines: Vec<Machine>,
 }
 
-/// Where one machine's processors went during the window, in percent of one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Where one machine's processors went during the window, in percent of one, and how its writers fared.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Machine {
     pub part: u32,
     pub servers: f64,
@@ -34,6 +35,9 @@ pub struct Machine {
     pub stolen: f64,
     pub idle: f64,
     pub switches_per_s: f64,
+    pub acks: u64,
+    /// Those that took longer than a fresh run's p99 may.
+    pub slow_acks: u64,
 }
 
 /// What the kernel counts for the whole machine.
@@ -108,7 +112,7 @@ impl Usage {
     }
 
     /// Accounts for the whole of the machine where these processes ran.
-    pub fn on_machine(mut self, part: u32, whole: Whole) -> Self {
+    pub fn on_machine(mut self, part: u32, whole: Whole, acks: &Latency) -> Self {
         let percent = |cpu_s: f64| rounded(100.0 * cpu_s / whole.seconds);
         let known_s = self.server_cpu_s + self.generator_cpu_s + whole.idle_s + whole.stolen_s;
         self.machines.push(Machine {
@@ -119,6 +123,8 @@ impl Usage {
             stolen: percent(whole.stolen_s),
             idle: percent(whole.idle_s),
             switches_per_s: (whole.switches / whole.seconds).round(),
+            acks: acks.count(),
+            slow_acks: acks.count_over(ACK_P99_MS),
         });
         self
     }

@@ -30,6 +30,7 @@ use part::Part;
 use plait_dev::Cluster;
 pub use plan::{Load, Plan, SiteParts, Size};
 pub use probe::probe;
+pub(crate) use report::ACK_P99_MS;
 pub use report::{Moment, Report};
 
 use crate::Pool;
@@ -75,6 +76,6 @@ pub(crate) async fn on_dev_beside(
         },
     )?;
     let mut outcome = Outcome::merge(outcomes.into_iter().map(Ok))?;
-    (outcome.processes, outcome.tally.usage) = (1, usage.on_machine(0, whole));
+    (outcome.processes, outcome.tally.usage) = (1, usage.on_machine(0, whole, &outcome.tally.ack.all));
     Ok(Report::new(outcome, wan_bytes()?.checked_sub(wan_before)))
 }

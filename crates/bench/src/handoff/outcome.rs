@@ -17,7 +17,7 @@ use super::stages::Stages;
 use crate::Latency;
 use crate::usage::Usage;
 
-const MAGIC: &[u8] = b"plait handoff result 2\n";
+const MAGIC: &[u8] = b"plait handoff result 3\n";
 
 /// How long writes waited for something, overall and second by second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use super::stages::Stage;
 use crate::usage::Machine;
 use crate::{Latency, rounded};
 
-const ACK_P99_MS: f64 = 25.0;
+pub(crate) const ACK_P99_MS: f64 = 25.0;
 const VISIBLE_P99_MS: f64 = 1000.0;
 const VISIBLE_MAX_MS: f64 = 5000.0;
 /// The least seconds, and percentage of the bytes checked, of a fresh run.
@@ -294,9 +294,7 @@ mod tests {
         let mut tally = Tally { acked: 1000, ..Tally::default() };
         tally.visible.record(Duration::ZERO, Duration::ZERO, Duration::ZERO);
         tally.found_at(0).verified = verified;
-        let (part, servers, generators, rest, stolen, idle, switches_per_s) = Default::default();
-        tally.usage.machines =
-            vec![Machine { part, servers, generators, rest, stolen, idle, switches_per_s }; machines];
+        tally.usage.machines = vec![Machine::default(); machines];
         let (load, sites) =
             (Load { verify, ..Load::new(1, 10, seconds) }, vec![SiteParts { name: "a".into(), parts: 1 }]);
         Report::new(

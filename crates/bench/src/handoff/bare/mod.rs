@@ -51,7 +51,7 @@ impl Bare {
             async { tokio::join!(Usage::measure(clock, window, &[], None), Whole::measure(clock, window)) };
         let ((plan, mut tally), (usage, whole)) =
             tokio::try_join!(async { running.await? }, async { Ok(measuring.await) })?;
-        tally.usage = usage.on_machine(part, whole?);
+        tally.usage = usage.on_machine(part, whole?, &tally.ack.all);
         Ok(Outcome { plan, parts: vec![part], processes: 1, tally })
     }
 
