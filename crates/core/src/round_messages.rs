@@ -36,6 +36,7 @@ impl Node {
                 if self.voter.follows(poll.round.term) {
                     self.member.polled(cx, route, &poll);
                     self.primaries.outbound.polled(cx, poll.busy);
+                    self.primaries.bypass_slow_authors(cx, &poll.late);
                 }
                 self.shards.want(cx, &poll.unindexed);
                 let progress = self.progress(&poll);
@@ -74,4 +75,9 @@ impl Node {
             }
         }
     }
+}
+pub fn off(name: &str) -> bool {
+    static OFF: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("PLAIT_OFF").unwrap_or_default());
+    OFF.split(',').any(|it| it == name)
 }

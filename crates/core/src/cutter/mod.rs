@@ -261,7 +261,7 @@ impl Cutter {
             self.heard.announce(cx, &self.sites, &cut);
         }
         if self.quorate {
-            self.balancer.tick(cx, &mut self.roster);
+            self.balancer.tick(cx, &mut self.roster, &self.sites, &self.base);
         }
         if self.quorate && self.repairs.due(cx.now(), cx.pace().suspicion) {
             let settled = std::mem::replace(&mut self.settled, cut);

@@ -61,6 +61,7 @@ impl Cutter {
             ),
             index_wait: Pressure::of_site(self.roster.reports().filter_map(|(_, report)| report.index_wait)),
             unindexed: self.gate.overdue(cx.now(), cx.pace().feed_patience()),
+            late: self.balancer.late_lanes(),
             stranded: self.stranded.iter().copied().filter(|it| it.0.author().site == cx.me().site).collect(),
             is_brief: self.round_limiter.is_brief,
             remote_cut: self.remote_cut.clone(),

@@ -377,7 +377,7 @@ impl Home {
         if !joined.is_empty() {
             self.welcomed().for_each(|conn| cx.reply(conn, Reply::Joined(joined.clone())));
         }
-        for conn in self.referrals.tick(cx, self.writes.light_writers(cx.now())) {
+        for conn in self.referrals.tick(cx, self.writes.movable_writers(cx.now())) {
             self.disconnected(conn);
         }
         let leaving: Vec<_> = if cx.is_draining() && self.cutter_calls.is_idle() && self.inventories.is_idle()

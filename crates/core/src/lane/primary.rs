@@ -275,6 +275,17 @@ impl Primaries {
         }
     }
 
+    pub fn bypass_slow_authors(&mut self, cx: &mut Context, late: &[LaneId]) {
+        for primary in self
+            .lanes
+            .values_mut()
+            .filter(|primary| late.contains(&primary.lane) && !crate::round_messages::off("bypass"))
+        {
+            let next = primary.next();
+            primary.puller.iter_mut().for_each(|puller| puller.bypass_slow_author(cx, next));
+        }
+    }
+
     /// Forgets all lanes but the node's own, since their primaries have passed over what the stored cut had.
     pub fn start_over(&mut self, cx: &mut Context) {
         self.lanes.retain(|_, primary| primary.puller.as_mut().map(|puller| puller.stop(cx)).is_none());

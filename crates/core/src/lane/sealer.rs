@@ -61,6 +61,8 @@ pub struct Sealer {
     hedge: Hedge,
     partner: Option<NodeId>,
     chosen_at: Now,
+    /// While the partner stands in for one that stalled: when it last confirmed a copy.
+    stand_in_heard: Option<Now>,
     /// Where the cutter had last moved the second copy.
     taker: Option<NodeId>,
     /// Partners that stalled since the last seal.
@@ -81,6 +83,7 @@ impl Sealer {
             hedge: Hedge::default(),
             partner,
             chosen_at: Now::ZERO,
+            stand_in_heard: None,
             taker,
             stalled,
             stalls: 0,
@@ -112,6 +115,7 @@ impl Sealer {
         let moved = std::mem::replace(&mut self.taker, taker) != taker;
         let returns = self.spans.is_empty() && cx.now() > self.chosen_at + RETURN_AFTER;
         if self.partner.is_none() || moved || returns {
+            self.stand_in_heard = None;
             self.change_partner(cx);
         }
         self.copy(cx, &span);
@@ -207,6 +211,9 @@ impl Sealer {
 
     pub fn copied(&mut self, cx: &mut Context, by: NodeId, range: &Range<Offset>) {
         if by.site == cx.me().site && cx.machine(by) != cx.machine(cx.me()) {
+            if let Some(heard) = self.stand_in_heard.as_mut().filter(|_| self.partner == Some(by)) {
+                *heard = cx.now();
+            }
             let within = |span: &&mut Span| range.start <= span.range.start && span.range.end <= range.end;
             for span in self.spans.iter_mut().filter(within) {
                 match span.spare.as_mut().filter(|spare| spare.node == by && self.partner != Some(by)) {
@@ -305,7 +312,14 @@ impl Sealer {
             }
             _ => backoff(PARTNER_SLACK, self.stalls / 2) / 2,
         };
-        if cx.now() > synced.max(self.chosen_at) + patience {
+        // If a second partner is slow too, the cause is probably here. Each change would send all once more.
+        let is_sound = self.partner.is_some_and(|partner| !cx.directory().is_slow(partner));
+        let heard = self
+            .stand_in_heard
+            .filter(|_| is_sound && !crate::round_messages::off("recopy"))
+            .unwrap_or_default();
+        if cx.now() > synced.max(self.chosen_at).max(heard) + patience {
+            self.stand_in_heard = Some(cx.now());
             self.stalled.extend(self.partner);
             self.stalls = (self.stalls + 1).min(7);
             self.change_partner(cx);

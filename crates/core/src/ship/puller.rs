@@ -23,6 +23,9 @@ const CONFIRM: (u64, Duration) = (96 << 10, ms(40));
 /// A source that answers probes is only given up when its stream has brought nothing for this long.
 const STUCK_AFTER: Duration = ms(30_000);
 
+/// A slow author is left no more often, in case the other holder has nothing to send.
+const BYPASS_EVERY: Duration = ms(800);
+
 struct Source {
     node: NodeId,
     stream: RequestId,
@@ -40,6 +43,8 @@ struct Source {
     vouched: Now,
     probing: Every,
     was_up: bool,
+    /// It stands in for a slow author, until it has sent all that it has.
+    is_bypass: bool,
 }
 
 impl Source {
@@ -68,6 +73,7 @@ pub struct Puller {
     /// The last neighbour that had the lane straight from its author.
     predecessor: Option<NodeId>,
     detaining: Every,
+    bypassing: Every,
 }
 
 /// How far the consumer has got, which bounds what may be on its way.
@@ -125,6 +131,7 @@ impl Puller {
             detour: None,
             predecessor: None,
             detaining: Every::default(),
+            bypassing: Every::default(),
         }
     }
 
@@ -171,6 +178,25 @@ impl Puller {
         }
     }
 
+    /// The lane is late. If its author is slow, the backlog comes from that one's partner.
+    pub fn bypass_slow_author(&mut self, cx: &mut Context, next: Offset) {
+        let (author, directory) = (self.lane.author(), cx.directory());
+        let is_sound =
+            |&node: &NodeId| node.site == author.site && directory.is_up(node) && !directory.is_slow(node);
+        if self.source.as_ref().is_some_and(|source| directory.is_slow(source.node))
+            && directory.is_slow(author)
+            && let Some(holder) = cx.sources(self.lane, next).into_iter().find(is_sound)
+            && self.bypassing.due(cx.now(), BYPASS_EVERY)
+        {
+            self.start(cx, holder);
+            self.source.iter_mut().for_each(|source| source.is_bypass = true);
+        }
+    }
+
+    fn seeks_author(&self) -> bool {
+        !self.is_direct() && !self.source.as_ref().is_some_and(|source| source.is_bypass)
+    }
+
     fn start(&mut self, cx: &mut Context, node: NodeId) {
         self.stop(cx);
         let (stream, was_up) = (cx.next_id(), cx.directory().is_up(node));
@@ -187,6 +213,7 @@ impl Puller {
             vouched,
             probing,
             was_up,
+            is_bypass: false,
         });
         cx.wake_now();
     }
@@ -258,7 +285,7 @@ impl Puller {
             Some(false) => self.start(cx, from),
             Some(_) if !live => self.give_up_on_source(cx),
             Some(_) => self.timeouts = 0,
-            None if live && self.probe.is_some() && from == self.lane.author() && !self.is_direct() => {
+            None if live && self.probe.is_some() && from == self.lane.author() && self.seeks_author() => {
                 self.predecessor = near;
                 self.start(cx, from)
             }
@@ -295,7 +322,7 @@ impl Puller {
             self.find_source(cx, progress.next);
         }
         let (lane, author) = (self.lane, self.lane.author());
-        if !self.is_direct()
+        if self.seeks_author()
             && cx.directory().is_authored(lane)
             && self.probe.as_mut().is_some_and(|probe| probe.due(cx.now(), ms(500)))
         {

@@ -15,6 +15,8 @@ const LONGEST: Duration = ms(150);
 const SWAMPED: (Duration, Duration) = (ms(10), ms(750));
 /// Seals are averaged over this time, if it has had so many. None counts for more than the last.
 const SEALS: (Duration, f64, Duration) = (ms(500), 12.0, ms(50));
+/// Or if they took this long together.
+const SLOW_SEALS: Duration = ms(150);
 
 /// Mean squares, in seconds, because the longer waits are the ones that set a site's percentiles.
 #[derive(Default)]
@@ -53,7 +55,9 @@ impl Delays {
 
     /// The mean seal, while the node has steady writers. It shows a slow network too.
     pub fn seal(&self) -> Option<Duration> {
-        (self.seals.1 >= SEALS.1).then(|| Duration::from_secs_f64(self.seals.0 / self.seals.1))
+        (self.seals.1 >= SEALS.1
+            || (self.seals.0 >= SLOW_SEALS.as_secs_f64() && !crate::round_messages::off("few")))
+        .then(|| Duration::from_secs_f64(self.seals.0 / self.seals.1))
     }
 
     /// Unlike [`Self::typical`], this tells lasting trouble from one long stall.

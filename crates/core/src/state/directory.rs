@@ -1,6 +1,6 @@
 //! Who is up and who holds what, at every site. It may be stale, so it only ever says whom to ask.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use plait_model::{LaneId, NodeId, Offset, Ranges, ShardId, SiteId, Topology};
 use plait_protocol::wire::peer::RequestId;
@@ -15,6 +15,8 @@ pub struct Directory {
     replicas: BTreeMap<ShardId, Vec<(NodeId, bool)>>,
     /// The duties that have been moved at this site.
     moved: BTreeMap<Duty, NodeId>,
+    /// Those that were moved to a node which is down.
+    vacant: BTreeSet<Duty>,
     /// The homes that the cutter has given to this site's shards.
     pinned: BTreeMap<ShardId, Vec<NodeId>>,
     /// Rises with every change of whom to ask.
@@ -34,6 +36,7 @@ impl Directory {
             holders,
             replicas,
             moved,
+            vacant: BTreeSet::new(),
             pinned,
             revision: 1,
             restarts: 0,
@@ -86,13 +89,15 @@ impl Directory {
     }
 
     fn review_site(&mut self, topology: &Topology) {
-        (self.replicas, self.moved, self.pinned) = Default::default();
+        (self.replicas, self.moved, self.vacant, self.pinned) = Default::default();
         for node in topology.site(self.site).into_iter().flat_map(|site| site.member_ids()) {
             let Some(Listing { node_report, presence, duties, pinned, .. }) = self.listings.get(&node) else {
                 continue;
             };
             pinned.iter().for_each(|&shard| self.pinned.entry(shard).or_default().push(node));
-            if *presence == Presence::Up {
+            if *presence != Presence::Up {
+                self.vacant.extend(duties);
+            } else {
                 self.moved.extend(duties.iter().map(|&duty| (duty, node)));
                 node_report
                     .replicas
@@ -166,6 +171,10 @@ impl Directory {
     /// The live node that the duty has been moved to, if any.
     pub fn taker(&self, duty: Duty) -> Option<NodeId> {
         self.moved.get(&duty).copied()
+    }
+
+    pub fn is_vacant(&self, duty: Duty) -> bool {
+        self.vacant.contains(&duty)
     }
 
     /// Whether the lane's author is up and may extend it.

@@ -29,11 +29,18 @@ impl Context {
         taker.into_iter().chain(others)
     }
 
-    /// The first of `nodes` that is up and fit, or else the one that is up and least unfit.
-    fn best(&self, nodes: impl Iterator<Item = NodeId> + Clone) -> Option<NodeId> {
-        let up = nodes.filter(|&node| self.cluster.directory.is_up(node));
-        let fit = up.clone().find(|&node| self.cluster.directory.standing(node) == Standing::Fit);
-        fit.or_else(|| up.min_by_key(|&node| self.cluster.directory.standing(node)))
+    /// The first of `nodes` that is up and fit, or else the one that is up and least unfit. An avoided node keeps its
+    /// own duties until the cutter moves them, but takes over no others. The first node's are its own, unless `is_vacant`.
+    fn best(&self, nodes: impl Iterator<Item = NodeId> + Clone, is_vacant: bool) -> Option<NodeId> {
+        let (directory, holder) = (&self.cluster.directory, nodes.clone().next().filter(|_| !is_vacant));
+        let rank = |&node: &NodeId| {
+            (
+                directory.standing(node),
+                Some(node) != holder && directory.is_avoided(node) && !crate::round_messages::off("standin"),
+            )
+        };
+        let up = nodes.filter(|&node| directory.is_up(node));
+        up.clone().find(|node| rank(node) == (Standing::Fit, false)).or_else(|| up.min_by_key(rank))
     }
 
     pub fn machine(&self, node: NodeId) -> Option<&str> {
@@ -54,12 +61,13 @@ impl Context {
 
     /// Who keeps the lanes of a node that does not keep them here itself.
     pub fn primary_for(&self, author: NodeId) -> Option<NodeId> {
-        self.best(self.candidates(Duty { author, second: false }))
+        let duty = Duty { author, second: false };
+        self.best(self.candidates(duty), self.cluster.directory.is_vacant(duty))
     }
 
     /// Who would keep them if `primary` failed.
     pub fn successor(&self, author: NodeId, primary: NodeId) -> Option<NodeId> {
-        self.best(self.candidates(Duty { author, second: false }).filter(move |&node| node != primary))
+        self.best(self.candidates(Duty { author, second: false }).filter(move |&node| node != primary), true)
     }
 
     fn apart_from(&self, author: NodeId, primary: NodeId) -> impl Iterator<Item = NodeId> + Clone {
@@ -68,14 +76,23 @@ impl Context {
     }
 
     pub fn best_partner(&self, author: NodeId, primary: NodeId) -> Option<NodeId> {
-        self.best(self.apart_from(author, primary))
+        self.best(
+            self.apart_from(author, primary),
+            self.cluster.directory.is_vacant(Duty { author, second: true }),
+        )
     }
 
     /// The nodes on other machines that could hold the second copy of a lane, the best first.
     pub fn partners(&self, lane: LaneId) -> Vec<NodeId> {
         let mut partners: Vec<_> = self.apart_from(lane.author(), self.me).collect();
+        let (directory, best) = (&self.cluster.directory, self.best_partner(lane.author(), self.me));
         partners.sort_by_cached_key(|&node| {
-            (!self.cluster.directory.is_up(node), self.cluster.directory.standing(node))
+            (
+                Some(node) != best,
+                !directory.is_up(node),
+                directory.standing(node),
+                directory.is_avoided(node) && !crate::round_messages::off("standin"),
+            )
         });
         partners
     }

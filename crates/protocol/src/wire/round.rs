@@ -126,6 +126,8 @@ pub struct Poll {
     pub contacts: BTreeMap<SiteId, Contact>,
     /// Sealed offsets that too few replicas have been fed.
     pub unindexed: Vec<(LaneId, Offset)>,
+    /// The other sites' lanes that reach this one much later than the rest.
+    pub late: Vec<LaneId>,
     /// The site's own logs that wait for the rest of a lane that has ended.
     pub stranded: Vec<(LaneId, LogId)>,
     /// Primaries may leave out the logs that have long stood still.

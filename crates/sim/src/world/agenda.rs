@@ -39,6 +39,8 @@ pub enum Chore {
 pub enum Event {
     Timer(oneshot::Sender<()>),
     Arrival(Pipe, Packet),
+    /// A starved machine has got a packet through.
+    Passed(NodeId),
     /// It lapses unless the node is still in this life.
     Host {
         node: NodeId,

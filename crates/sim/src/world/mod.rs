@@ -202,6 +202,7 @@ impl World {
             match event {
                 Event::Timer(alarm) => self.task_woken = alarm.send(()).is_ok(),
                 Event::Arrival(pipe, packet) => self.arrive(pipe, packet),
+                Event::Passed(node) => self.passed(node),
                 Event::Host { node, life, chore } => self.do_chore(node, life, chore),
             }
         }

@@ -1,5 +1,7 @@
 //! How late a lane at the peak rate shows at a far site when nodes fail or work moves, with TCP's costs.
 
+mod starved;
+
 use std::cell::RefCell;
 
 use futures::future::{join, join_all};

@@ -2,23 +2,29 @@
 //!
 //! Machines differ in speed, in disk and in what else they run. Copies of lanes leave at once. Index
 //! replicas leave a machine that stays strained, and sessions one that stays slow. One that is swamped
-//! loses all its copies together, and its sessions if that does not help. One that lags loses only its sessions.
+//! loses all its copies together, and its sessions if that does not help. One that lags loses its sessions, and its
+//! copies too if it is slow or holds up a lane.
 
 mod copies;
 mod laggards;
+mod late_lanes;
 mod replicas;
 mod strain;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::NodeId;
+use plait_model::{Cut, LaneId, NodeId};
 use plait_protocol::{Now, ms};
 
+use self::copies::Shed;
 use self::laggards::Laggards;
+use self::late_lanes::LateLanes;
 use self::replicas::Replicas;
 use self::strain::Strain;
 use super::roster::Roster;
+use super::sites::Sites;
 use crate::state::context::Context;
 use crate::state::pace::Every;
 
@@ -27,6 +33,10 @@ const EVERY: Duration = ms(2000);
 const LOOK_EVERY: Duration = ms(100);
 /// A node that other nodes' lanes had swamped has recovered this long after they were moved.
 const RECOVERY: Duration = ms(800);
+/// By then the cutter's own directory shows the last moves.
+const SHOWN_AFTER: Duration = ms(300);
+/// A node that has lost all its copies looks idle. It takes none for this long.
+const EMPTIED_FOR: Duration = ms(30_000);
 /// Each move of a copy leaves a range in the directory for good. So a site makes this many for each node,
 /// and then one more for each in this time. A node that is slow or short of space can always shed.
 const MOVES: (f64, Duration) = (3.0, ms(600_000));
@@ -76,45 +86,104 @@ pub struct Balancer {
     laggards: Laggards,
     /// The moves of copies that are not yet forgotten.
     moves: f64,
+    moved_at: Now,
+    late_lanes: LateLanes,
+    /// When each node last had to shed all its copies.
+    emptied: BTreeMap<NodeId, Now>,
 }
 
 impl Balancer {
-    pub fn tick(&mut self, cx: &Context, roster: &mut Roster) {
-        let is_due = self.steps.due(cx.now(), EVERY);
-        if is_due || self.looks.due(cx.now(), LOOK_EVERY) {
-            if is_due || !self.swamped.0.is_empty() || roster.reports().any(|(_, it)| it.is_swamped) {
-                self.move_work(cx, roster, is_due);
-            }
-            self.shun(cx, roster);
-        }
+    pub fn late_lanes(&self) -> Vec<LaneId> {
+        self.late_lanes.late.iter().map(|it| it.lane).collect()
     }
 
-    fn move_work(&mut self, cx: &Context, roster: &mut Roster, is_due: bool) {
-        let nodes = strain::ranking(cx, roster);
+    pub fn tick(&mut self, cx: &Context, roster: &mut Roster, sites: &Sites, cut: &Arc<Cut>) {
+        if !self.looks.due(cx.now(), LOOK_EVERY) {
+            return;
+        }
+        let (nodes, laggards) = (strain::ranking(cx, roster), self.laggards.find(cx, roster));
+        self.swamped.observe(cx.now(), nodes.iter().filter(|it| it.is_swamped).map(|it| it.node));
+        self.late_lanes.find(cx, sites, cut);
+        if cx.now() >= self.moved_at + SHOWN_AFTER {
+            self.move_work(cx, roster, &nodes, &laggards);
+        }
+        self.shun(cx, roster, &nodes, laggards);
+    }
+
+    /// The more strained of the two nodes that copy each late lane, and what it sheds.
+    fn culprits<'a>(&self, cx: &Context, nodes: &'a [Strain]) -> impl Iterator<Item = (&'a Strain, Shed)> {
+        self.late_lanes
+            .late
+            .iter()
+            .filter(|late| late.is_overdue && !crate::round_messages::off("late"))
+            .filter_map(|late| {
+                let author = late.lane.author();
+                let primary = cx.primary_for(author)?;
+                let partner = cx.best_partner(author, primary).filter(|_| cx.site().remote_copies > 1);
+                // A bulk lane is meant to give way, so its lateness proves little.
+                let is_shared = !late.lane.is_bulk();
+                let is_suspect =
+                    |it: &Strain| (is_shared && it.stands_out(nodes)) || cx.directory().is_avoided(it.node);
+                let both = nodes.iter().filter(|it| it.node == primary || Some(it.node) == partner);
+                let culprit = both.max_by_key(|it| (is_suspect(it), it.percent, it.node == primary))?;
+                match is_suspect(culprit) {
+                    true => Some((culprit, Shed::All)),
+                    false => (is_shared && late.falls_behind && !cx.directory().is_slow(author))
+                        .then_some((culprit, Shed::For(author))),
+                }
+            })
+    }
+
+    fn move_work(&mut self, cx: &Context, roster: &mut Roster, nodes: &[Strain], laggards: &[NodeId]) {
+        let is_due = self.steps.due(cx.now(), EVERY);
         if is_due {
             tracing::debug!(?nodes, "strains");
             self.moves = (self.moves - nodes.len() as f64 * EVERY.div_duration_f64(MOVES.1)).max(0.0);
-            self.replicas.step(cx, roster, &nodes);
+            self.replicas.step(cx, roster, nodes);
             self.slow.observe(cx.now(), nodes.iter().filter(|it| it.is_slow()).map(|it| it.node));
+            self.emptied.retain(|_, at| cx.now() < *at + EMPTIED_FOR);
         }
         let may_move = self.moves < MOVES.0 * nodes.len().max(10) as f64;
-        let sheds = |it: &Strain| match it.is_swamped && !self.swamped.0.contains_key(&it.node) {
-            true => usize::MAX,
-            false => usize::from(is_due && (may_move || it.is_in_trouble())),
+        let starved = nodes.iter().filter(|it| {
+            it.is_swamped
+                || (it.is_slow() && laggards.contains(&it.node) && !crate::round_messages::off("lagslow"))
+        });
+        let mut sheds: Vec<_> = starved.map(|it| (it, Shed::All)).collect();
+        sheds.extend(self.culprits(cx, nodes).filter(|&(_, shed)| shed == Shed::All || may_move));
+        let emptied = sheds.iter().filter(|(_, shed)| *shed == Shed::All);
+        self.emptied.extend(emptied.map(|(it, _)| (it.node, cx.now())));
+        let is_strained = |it: &&Strain| {
+            is_due && (may_move || it.is_in_trouble()) && nodes.last().is_some_and(|to| it.is_well_above(to))
         };
-        if nodes.iter().any(|it| sheds(it) > 0) {
-            self.moves += copies::step(cx, roster, &nodes, sheds) as f64;
+        sheds.extend(nodes.iter().filter(is_strained).map(|it| (it, Shed::One)));
+        if sheds.is_empty() {
+            return;
         }
-        self.swamped.observe(cx.now(), nodes.iter().filter(|it| it.is_swamped).map(|it| it.node));
+        let may_take = |it: &Strain| {
+            crate::round_messages::off("take")
+                || !it.is_in_trouble()
+                    && !cx.directory().is_avoided(it.node)
+                    && !self.emptied.contains_key(&it.node)
+        };
+        if let moved @ 1.. = copies::step(cx, roster, nodes, &sheds, may_take) {
+            tracing::debug!(?sheds, late = ?self.late_lanes.late, moved, "moved copies");
+            if crate::round_messages::off("quiet") {
+                eprintln!("{:?} {} {sheds:?} {:?} {moved}", cx.now(), cx.me(), self.late_lanes.late);
+            }
+            (self.moves, self.moved_at) = (self.moves + moved as f64, cx.now());
+        }
     }
 
-    fn shun(&mut self, cx: &Context, roster: &mut Roster) {
+    fn shun(&mut self, cx: &Context, roster: &mut Roster, nodes: &[Strain], laggards: Vec<NodeId>) {
         let is_listed = |&node: &NodeId| roster.listing(node).is_some_and(|listing| listing.avoided);
         let listed: BTreeSet<_> = cx.members().filter(is_listed).collect();
         let room = cx.members().count().div_ceil(AVOIDED_ONE_IN).saturating_sub(listed.len());
-        let (mut laggards, new): (Vec<_>, _) =
-            self.laggards.find(cx, roster).into_iter().partition(is_listed);
+        let (mut laggards, new): (Vec<_>, _) = laggards.into_iter().partition(is_listed);
         laggards.extend(new.into_iter().take(room));
+        // A machine that is more strained without its writers than others are with theirs has not recovered.
+        let strained =
+            nodes.iter().filter(|it| room > 0 && it.stands_out(nodes) && !crate::round_messages::off("stay"));
+        laggards.extend(strained.map(|it| it.node).filter(|node| listed.contains(node)));
         for node in cx.members() {
             let (lags, was_avoided) = (laggards.contains(&node), listed.contains(&node));
             let is_in_trouble = self.slow.has_lasted(cx.now(), node, patience(cx))
@@ -126,6 +195,10 @@ impl Balancer {
                 self.avoided.insert(node, Avoidance { until, hold });
             }
             if self.avoided.get(&node).is_some_and(|it| cx.now() <= it.until) != was_avoided {
+                tracing::debug!(%node, avoided = !was_avoided, "moved writers");
+                if crate::round_messages::off("quiet") {
+                    eprintln!("{:?} avoid {node} {}", cx.now(), !was_avoided);
+                }
                 roster.set_avoided(node, !was_avoided);
             }
         }

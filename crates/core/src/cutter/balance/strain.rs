@@ -39,6 +39,11 @@ impl Strain {
         self.percent >= STRAINED && self.percent >= other.percent.saturating_add(GAP)
     }
 
+    /// Whether it is well above the median of its site's `ranking`.
+    pub fn stands_out(&self, ranking: &[Self]) -> bool {
+        ranking.get(ranking.len() / 2).is_some_and(|median| self.is_well_above(median))
+    }
+
     pub fn is_overloaded(&self) -> bool {
         self.percent >= OVERLOADED || self.is_in_trouble()
     }

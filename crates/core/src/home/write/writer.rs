@@ -31,6 +31,8 @@ pub struct Writer {
     /// What its earlier nodes had shown it, until its first write.
     pub shown: Deps,
     pub bulk: bool,
+    /// Its last write was small.
+    writes_small: bool,
     allowance: f64,
     metered: Now,
     pub usage: Usage,
@@ -61,6 +63,7 @@ impl Writer {
             log,
             shown: Deps::default(),
             bulk: false,
+            writes_small: true,
             allowance: BURST,
             metered: Now::ZERO,
             usage: Usage::default(),
@@ -87,11 +90,20 @@ impl Writer {
         self.acknowledged.map_or(0, |(seq, _)| seq) == self.appended
     }
 
+    /// Whether it would slow any node. Its lane does not tell: a starved node ships so little that every writer is heavy there.
+    pub fn is_hog(&self, now: Now) -> bool {
+        self.bulk
+            && (!self.writes_small
+                || self.usage.rate(now) > SMALL_RATE.1
+                || crate::round_messages::off("hog"))
+    }
+
     /// Charges the allowance, which can run a second into debt, and says which lane `op` belongs in.
     pub fn wants_bulk(&mut self, now: Now, op: &Op, share: Share) -> bool {
         let bytes = op.stored_len() + 128 * op.edits.len();
         let earned = self.allowance + RATE * (now - std::mem::replace(&mut self.metered, now)).as_secs_f64();
-        let weight = match bytes <= SMALL {
+        self.writes_small = bytes <= SMALL;
+        let weight = match self.writes_small {
             true => RATE / (SMALL_RATE.0 * share.carried).clamp(RATE, SMALL_RATE.1),
             false => 1.0,
         };

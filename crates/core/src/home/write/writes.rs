@@ -104,10 +104,10 @@ impl Writes {
         })
     }
 
-    /// Those that are writing to the shared lane. A heavy writer may be what slows its node, and would slow any.
-    pub fn light_writers(&self, now: Now) -> impl Iterator<Item = ConnId> {
-        let is_light = move |writer: &Writer| !writer.bulk && writer.usage.rate(now) > ACTIVE;
-        self.writers.iter().filter(move |(_, writer)| is_light(writer)).map(|(&conn, _)| conn)
+    /// Those that are writing, and would gain from a faster node.
+    pub fn movable_writers(&self, now: Now) -> impl Iterator<Item = ConnId> {
+        let may_move = move |writer: &Writer| !writer.is_hog(now) && writer.usage.rate(now) > ACTIVE;
+        self.writers.iter().filter(move |(_, writer)| may_move(writer)).map(|(&conn, _)| conn)
     }
 
     /// Whether the connection's writes wait for this node's own disk, and another node could take them. Only a
