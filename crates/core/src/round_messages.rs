@@ -76,8 +76,3 @@ impl Node {
         }
     }
 }
-pub fn off(name: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("PLAIT_OFF").unwrap_or_default());
-    OFF.split(',').any(|it| it == name)
-}

@@ -276,11 +276,7 @@ impl Primaries {
     }
 
     pub fn bypass_slow_authors(&mut self, cx: &mut Context, late: &[LaneId]) {
-        for primary in self
-            .lanes
-            .values_mut()
-            .filter(|primary| late.contains(&primary.lane) && !crate::round_messages::off("bypass"))
-        {
+        for primary in self.lanes.values_mut().filter(|primary| late.contains(&primary.lane)) {
             let next = primary.next();
             primary.puller.iter_mut().for_each(|puller| puller.bypass_slow_author(cx, next));
         }

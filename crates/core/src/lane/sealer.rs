@@ -314,10 +314,7 @@ impl Sealer {
         };
         // If a second partner is slow too, the cause is probably here. Each change would send all once more.
         let is_sound = self.partner.is_some_and(|partner| !cx.directory().is_slow(partner));
-        let heard = self
-            .stand_in_heard
-            .filter(|_| is_sound && !crate::round_messages::off("recopy"))
-            .unwrap_or_default();
+        let heard = self.stand_in_heard.filter(|_| is_sound).unwrap_or_default();
         if cx.now() > synced.max(self.chosen_at).max(heard) + patience {
             self.stand_in_heard = Some(cx.now());
             self.stalled.extend(self.partner);

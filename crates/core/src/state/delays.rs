@@ -55,9 +55,8 @@ impl Delays {
 
     /// The mean seal, while the node has steady writers. It shows a slow network too.
     pub fn seal(&self) -> Option<Duration> {
-        (self.seals.1 >= SEALS.1
-            || (self.seals.0 >= SLOW_SEALS.as_secs_f64() && !crate::round_messages::off("few")))
-        .then(|| Duration::from_secs_f64(self.seals.0 / self.seals.1))
+        (self.seals.1 >= SEALS.1 || self.seals.0 >= SLOW_SEALS.as_secs_f64())
+            .then(|| Duration::from_secs_f64(self.seals.0 / self.seals.1))
     }
 
     /// Unlike [`Self::typical`], this tells lasting trouble from one long stall.

@@ -33,12 +33,8 @@ impl Context {
     /// own duties until the cutter moves them, but takes over no others. The first node's are its own, unless `is_vacant`.
     fn best(&self, nodes: impl Iterator<Item = NodeId> + Clone, is_vacant: bool) -> Option<NodeId> {
         let (directory, holder) = (&self.cluster.directory, nodes.clone().next().filter(|_| !is_vacant));
-        let rank = |&node: &NodeId| {
-            (
-                directory.standing(node),
-                Some(node) != holder && directory.is_avoided(node) && !crate::round_messages::off("standin"),
-            )
-        };
+        let rank =
+            |&node: &NodeId| (directory.standing(node), Some(node) != holder && directory.is_avoided(node));
         let up = nodes.filter(|&node| directory.is_up(node));
         up.clone().find(|node| rank(node) == (Standing::Fit, false)).or_else(|| up.min_by_key(rank))
     }
@@ -87,12 +83,7 @@ impl Context {
         let mut partners: Vec<_> = self.apart_from(lane.author(), self.me).collect();
         let (directory, best) = (&self.cluster.directory, self.best_partner(lane.author(), self.me));
         partners.sort_by_cached_key(|&node| {
-            (
-                Some(node) != best,
-                !directory.is_up(node),
-                directory.standing(node),
-                directory.is_avoided(node) && !crate::round_messages::off("standin"),
-            )
+            (Some(node) != best, !directory.is_up(node), directory.standing(node), directory.is_avoided(node))
         });
         partners
     }

@@ -191,6 +191,21 @@ fn so_does_one_that_loses_its_processor_in_short_slices() {
     });
 }
 
+#[test]
+fn a_busy_writer_of_small_files_leaves_it_too() {
+    unsettled_case(&[SIX], async |sim| {
+        sim.world().is_checked = false;
+        let (client, data) = (open(sim, node(0, 4)).await, bytes::Bytes::from(noise(7, 60_000)));
+        // At 4 MB a second it is in the bulk lane.
+        let put = async |turn: u64| {
+            sim.sleep(ms(15 * turn)).await;
+            client.session.put(format!("{turn}"), data.clone()).await.unwrap();
+        };
+        join(join_all((0..200).map(put)), throttle(sim, ms(70), ms(100), 30)).await;
+        assert_ne!(client.home(), Some(node(0, 4)));
+    });
+}
+
 /// Each node has a writer that puts every 20 ms. Gives the numbers of those that are away from it after each stretch.
 async fn away_after<const N: usize>(sim: &Sim, fault: impl Future, stretches: [u64; N]) -> Vec<Vec<u16>> {
     let clients = join_all((0..4).map(|number| open(sim, node(0, number)))).await;

@@ -77,7 +77,7 @@ pub fn step(
             let is_sound = |&node: &NodeId| {
                 nodes.iter().any(|it| it.node == node && may_take(it) && !it.stands_out(nodes))
             };
-            let is_urgent = !duty.second && shed != Shed::One && !crate::round_messages::off("succ");
+            let is_urgent = !duty.second && shed != Shed::One;
             match cx.successor(duty.author, from.node).filter(|it| is_urgent && is_sound(it)) {
                 Some(partner) if Some(partner) == other => {
                     roster.assign(cx, duty, partner);

@@ -3,7 +3,7 @@
 //! Machines differ in speed, in disk and in what else they run. Copies of lanes leave at once. Index
 //! replicas leave a machine that stays strained, and sessions one that stays slow. One that is swamped
 //! loses all its copies together, and its sessions if that does not help. One that lags loses its sessions, and its
-//! copies too if it is slow or holds up a lane.
+//! copies too if it holds up a lane.
 
 mod copies;
 mod laggards;
@@ -101,40 +101,36 @@ impl Balancer {
         if !self.looks.due(cx.now(), LOOK_EVERY) {
             return;
         }
-        let (nodes, laggards) = (strain::ranking(cx, roster), self.laggards.find(cx, roster));
+        let nodes = strain::ranking(cx, roster);
         self.swamped.observe(cx.now(), nodes.iter().filter(|it| it.is_swamped).map(|it| it.node));
         self.late_lanes.find(cx, sites, cut);
         if cx.now() >= self.moved_at + SHOWN_AFTER {
-            self.move_work(cx, roster, &nodes, &laggards);
+            self.move_work(cx, roster, &nodes);
         }
-        self.shun(cx, roster, &nodes, laggards);
+        self.shun(cx, roster, &nodes);
     }
 
     /// The more strained of the two nodes that copy each late lane, and what it sheds.
     fn culprits<'a>(&self, cx: &Context, nodes: &'a [Strain]) -> impl Iterator<Item = (&'a Strain, Shed)> {
-        self.late_lanes
-            .late
-            .iter()
-            .filter(|late| late.is_overdue && !crate::round_messages::off("late"))
-            .filter_map(|late| {
-                let author = late.lane.author();
-                let primary = cx.primary_for(author)?;
-                let partner = cx.best_partner(author, primary).filter(|_| cx.site().remote_copies > 1);
-                // A bulk lane is meant to give way, so its lateness proves little.
-                let is_shared = !late.lane.is_bulk();
-                let is_suspect =
-                    |it: &Strain| (is_shared && it.stands_out(nodes)) || cx.directory().is_avoided(it.node);
-                let both = nodes.iter().filter(|it| it.node == primary || Some(it.node) == partner);
-                let culprit = both.max_by_key(|it| (is_suspect(it), it.percent, it.node == primary))?;
-                match is_suspect(culprit) {
-                    true => Some((culprit, Shed::All)),
-                    false => (is_shared && late.falls_behind && !cx.directory().is_slow(author))
-                        .then_some((culprit, Shed::For(author))),
-                }
-            })
+        self.late_lanes.late.iter().filter(|late| late.is_overdue).filter_map(|late| {
+            let author = late.lane.author();
+            let primary = cx.primary_for(author)?;
+            let partner = cx.best_partner(author, primary).filter(|_| cx.site().remote_copies > 1);
+            // A bulk lane is meant to give way, so its lateness proves little.
+            let is_shared = !late.lane.is_bulk();
+            let is_suspect =
+                |it: &Strain| (is_shared && it.stands_out(nodes)) || cx.directory().is_avoided(it.node);
+            let both = nodes.iter().filter(|it| it.node == primary || Some(it.node) == partner);
+            let culprit = both.max_by_key(|it| (is_suspect(it), it.percent, it.node == primary))?;
+            match is_suspect(culprit) {
+                true => Some((culprit, Shed::All)),
+                false => (is_shared && late.falls_behind && !cx.directory().is_slow(author))
+                    .then_some((culprit, Shed::For(author))),
+            }
+        })
     }
 
-    fn move_work(&mut self, cx: &Context, roster: &mut Roster, nodes: &[Strain], laggards: &[NodeId]) {
+    fn move_work(&mut self, cx: &Context, roster: &mut Roster, nodes: &[Strain]) {
         let is_due = self.steps.due(cx.now(), EVERY);
         if is_due {
             tracing::debug!(?nodes, "strains");
@@ -144,11 +140,8 @@ impl Balancer {
             self.emptied.retain(|_, at| cx.now() < *at + EMPTIED_FOR);
         }
         let may_move = self.moves < MOVES.0 * nodes.len().max(10) as f64;
-        let starved = nodes.iter().filter(|it| {
-            it.is_swamped
-                || (it.is_slow() && laggards.contains(&it.node) && !crate::round_messages::off("lagslow"))
-        });
-        let mut sheds: Vec<_> = starved.map(|it| (it, Shed::All)).collect();
+        let swamped = nodes.iter().filter(|it| it.is_swamped);
+        let mut sheds: Vec<_> = swamped.map(|it| (it, Shed::All)).collect();
         sheds.extend(self.culprits(cx, nodes).filter(|&(_, shed)| shed == Shed::All || may_move));
         let emptied = sheds.iter().filter(|(_, shed)| *shed == Shed::All);
         self.emptied.extend(emptied.map(|(it, _)| (it.node, cx.now())));
@@ -160,29 +153,23 @@ impl Balancer {
             return;
         }
         let may_take = |it: &Strain| {
-            crate::round_messages::off("take")
-                || !it.is_in_trouble()
-                    && !cx.directory().is_avoided(it.node)
-                    && !self.emptied.contains_key(&it.node)
+            !it.is_in_trouble() && !cx.directory().is_avoided(it.node) && !self.emptied.contains_key(&it.node)
         };
         if let moved @ 1.. = copies::step(cx, roster, nodes, &sheds, may_take) {
             tracing::debug!(?sheds, late = ?self.late_lanes.late, moved, "moved copies");
-            if crate::round_messages::off("quiet") {
-                eprintln!("{:?} {} {sheds:?} {:?} {moved}", cx.now(), cx.me(), self.late_lanes.late);
-            }
             (self.moves, self.moved_at) = (self.moves + moved as f64, cx.now());
         }
     }
 
-    fn shun(&mut self, cx: &Context, roster: &mut Roster, nodes: &[Strain], laggards: Vec<NodeId>) {
+    fn shun(&mut self, cx: &Context, roster: &mut Roster, nodes: &[Strain]) {
         let is_listed = |&node: &NodeId| roster.listing(node).is_some_and(|listing| listing.avoided);
         let listed: BTreeSet<_> = cx.members().filter(is_listed).collect();
         let room = cx.members().count().div_ceil(AVOIDED_ONE_IN).saturating_sub(listed.len());
-        let (mut laggards, new): (Vec<_>, _) = laggards.into_iter().partition(is_listed);
+        let (mut laggards, new): (Vec<_>, _) =
+            self.laggards.find(cx, roster).into_iter().partition(is_listed);
         laggards.extend(new.into_iter().take(room));
         // A machine that is more strained without its writers than others are with theirs has not recovered.
-        let strained =
-            nodes.iter().filter(|it| room > 0 && it.stands_out(nodes) && !crate::round_messages::off("stay"));
+        let strained = nodes.iter().filter(|it| room > 0 && it.stands_out(nodes));
         laggards.extend(strained.map(|it| it.node).filter(|node| listed.contains(node)));
         for node in cx.members() {
             let (lags, was_avoided) = (laggards.contains(&node), listed.contains(&node));
@@ -196,9 +183,6 @@ impl Balancer {
             }
             if self.avoided.get(&node).is_some_and(|it| cx.now() <= it.until) != was_avoided {
                 tracing::debug!(%node, avoided = !was_avoided, "moved writers");
-                if crate::round_messages::off("quiet") {
-                    eprintln!("{:?} avoid {node} {}", cx.now(), !was_avoided);
-                }
                 roster.set_avoided(node, !was_avoided);
             }
         }

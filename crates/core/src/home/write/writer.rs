@@ -92,10 +92,7 @@ impl Writer {
 
     /// Whether it would slow any node. Its lane does not tell: a starved node ships so little that every writer is heavy there.
     pub fn is_hog(&self, now: Now) -> bool {
-        self.bulk
-            && (!self.writes_small
-                || self.usage.rate(now) > SMALL_RATE.1
-                || crate::round_messages::off("hog"))
+        self.bulk && (!self.writes_small || self.usage.rate(now) > SMALL_RATE.1)
     }
 
     /// Charges the allowance, which can run a second into debt, and says which lane `op` belongs in.
