@@ -1,20 +1,28 @@
 """Programs that speak S3, unchanged. boto3 is the client of the other files."""
 
+import inspect
 import io
+import itertools
 import os
 import shutil
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 import s3fs
-from harness import PATIENCE, noise
-from s3 import MIB, etag
+from harness import PATIENCE, eventually, noise
+from s3 import MIB, Bucket, Site, etag
 
 
 @pytest.fixture
 def tool(s3_site, tmp_path):
+    return runner(s3_site, tmp_path)
+
+
+def runner(s3_site, tmp_path):
     """Runs a program that knows the site's keys, and no settings of the machine's user."""
 
     def run(*command, **env):
@@ -106,3 +114,45 @@ def test_samtools(s3_site, bucket, tool, tmp_path):
     samtools("index", url)
     assert samtools("view", "--count", url, "chr1:40001-40100") == "100\n"
     assert bucket.listed() == ["run/out.bam", "run/out.bam.bai"]
+
+
+def test_they_all_go_on_through_a_partition_and_a_nodes_death(new_cluster, tmp_path):
+    cluster = new_cluster("--s3", "--sites=arden,brisk")
+    arden, brisk = Site.of(cluster, "arden"), Site.of(cluster, "brisk")
+    here, there = arden.client(), brisk.client()
+    jobs = [test_boto3_transfers_in_parts, test_s3fs, test_rclone, test_duckdb, test_samtools]
+    jobs = [job for job in jobs if not any(skipif.args[0] for skipif in getattr(job, "pytestmark", []))]
+    struck = threading.Event()
+
+    def repeat(number, job):
+        """Until a run that began after the faults has ended."""
+        for turn in itertools.count():
+            is_last, name = struck.is_set(), f"job-{number}-{turn}"
+            bucket, folder = Bucket(here, name), tmp_path / name
+            bucket.create_bucket()
+            folder.mkdir()
+            given = {"s3_site": arden, "bucket": bucket, "container": name, "tmp_path": folder}
+            given["tool"] = runner(arden, folder)
+            job(*(given[it] for it in inspect.signature(job).parameters))
+            if is_last:
+                return
+
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        runs = [pool.submit(repeat, *job) for job in enumerate(jobs)]
+        try:
+            eventually(lambda: arden.send("HEAD", "/job-0-0/a")[0] == 200, "the jobs to begin")
+            cluster.kill("arden-0")
+            cluster.dev("partition", "arden")
+        finally:
+            struck.set()
+        for run in runs:
+            run.result()
+    Bucket(here, "job-0-0").put("done")
+    cluster.dev("heal")
+    eventually(lambda: brisk.send("HEAD", "/job-0-0/done")[0] == 200, "the marker to arrive")
+
+    def contents(client):
+        buckets = [Bucket(client, it["Name"]) for it in client.list_buckets()["Buckets"]]
+        return {(bucket.name, key): etag(bucket.get(key)) for bucket in buckets for key in bucket.listed()}
+
+    assert contents(there) == contents(here)

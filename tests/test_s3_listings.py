@@ -1,5 +1,6 @@
 """S3's listings, against a sorted list of the keys."""
 
+import functools
 import random
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,21 +13,43 @@ def expected(keys, prefix, delimiter, after):
     return sorted(it for it in {entry(key) for key in keys if key.startswith(prefix)} if it[0] > after)
 
 
+def random_text(rng, most):
+    return "".join(rng.choices("aab-0//é", k=rng.randint(0, most)))
+
+
 def test_pages_have_what_s3_would_list_in_its_order(bucket):
     rng = random.Random(1)
-
-    def text(most):
-        return "".join(rng.choices("aab-0//é", k=rng.randint(0, most)))
-
-    valid = [key for key in (text(6) for _ in range(900)) if key and key[0] != "/" and "//" not in key]
+    valid = [key for key in (random_text(rng, 6) for _ in range(900)) if key and key[0] != "/" and "//" not in key]
     keys = list({key.removesuffix("/"): key for key in valid}.values())
     with ThreadPoolExecutor(10) as pool:
         list(pool.map(bucket.put, keys))
     bucket.create_multipart_upload(Key="unfinished")
+    compare_pages(bucket, keys, rng)
+
+
+def test_links_to_directories_are_listed_unless_they_lead_back(s3_cluster, bucket):
+    inner = ["", "-", "a-", "a/", "a/0", "a0", "é"]
+    for key in [f"b/{name}" for name in inner] + ["0/a", "a-", "a0", "é/b"]:
+        bucket.put(key)
+    links = {"a": "b", "a-0": "a", "0/-": "../b/a", "0/b": "../é", "é/a": "../0", "b/up": "..", "b/a/b": "."}
+    with s3_cluster.connect("arden", bucket.name) as session:
+        for link, target in links.items():
+            session.symlink(target, link)
+    keys = [f"{top}/{name}" for top in ("a", "a-0", "b") for name in inner] + ["a-", "a0", "é/b", "0/b/b"]
+    keys += [f"{top}/{name}" for top in ("0", "é/a") for name in ("a", "-/", "-/0")]
+    for key in keys:
+        bucket.head(key)
+    compare_pages(bucket, keys, random.Random(2))
+    assert bucket.listed(Prefix="0/b/") == ["0/b/b"]
+    assert bucket.listed(Prefix="a/up/a0") == ["a/up/a0"]
+
+
+def compare_pages(bucket, keys, rng):
+    text = functools.partial(random_text, rng)
     assert bucket.listed() == sorted(keys)
     for _ in range(150):
         prefix, delimiter = text(2), rng.choice(["", "/", "/", "/", "-", "a/", "é"])
-        after = rng.choice(["", text(3), prefix + text(3)])
+        after = rng.choice(["", text(3), prefix + text(3), rng.choice(keys)])
         call, start = rng.choice([("list_objects", "Marker"), ("list_objects_v2", "StartAfter")])
         wanted, got = expected(keys, prefix, delimiter, after), []
         most = rng.randint(1, 3) + len(wanted) // 6

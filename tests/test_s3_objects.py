@@ -3,11 +3,12 @@
 import base64
 import hashlib
 import socket
+import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 from xml.etree import ElementTree
 
 import pytest
@@ -151,6 +152,41 @@ def test_conditional_puts_have_one_winner(buckets):
             condition = {"IfMatch": winner}
 
 
+@pytest.mark.parametrize("plain", ["put", "delete", "complete"])
+def test_a_conditional_put_never_replaces_a_plain_write_at_the_same_moment(buckets, plain):
+    one, other = buckets
+
+    def conditional(key, delay, condition):
+        time.sleep(delay)
+        try:
+            other.put(key, b"conditional", **condition)
+        except ClientError as error:
+            assert error.response["Error"]["Code"] in ("PreconditionFailed", "NoSuchKey")
+
+    def race(turn):
+        key, condition = str(turn), {"IfNoneMatch": "*"}
+        if turn % 2 or plain == "delete":
+            condition = {"IfMatch": one.put(key, b"old")["ETag"]}
+        if plain == "complete":
+            upload = {"Key": key, "UploadId": one.create_multipart_upload(Key=key)["UploadId"]}
+            part = {"PartNumber": 1, "ETag": one.upload_part(**upload, PartNumber=1, Body=b"plain")["ETag"]}
+        rival = pool.submit(conditional, key, turn % 5 / 1000, condition)
+        if plain == "complete":
+            one.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+        elif plain == "delete":
+            one.delete_object(Key=key)
+        else:
+            one.put(key, b"plain")
+        rival.result()
+
+    with ThreadPoolExecutor(1) as pool:
+        for turn in range(30):
+            race(turn)
+    # Either the conditional put came first, or its condition failed.
+    left = [one.get(key) for key in one.listed()]
+    assert left == ([] if plain == "delete" else [b"plain"] * 30)
+
+
 def crc32(data):
     return base64.b64encode(zlib.crc32(data).to_bytes(4)).decode()
 
@@ -248,3 +284,19 @@ def test_replies_keep_a_carriage_return_in_a_key(s3_site, bucket):
     listing = ElementTree.fromstring(s3_site.send("GET", f"/{bucket.name}")[1])
     assert [it.text for it in listing.iterfind(".//{*}Key")] == [key]
     assert bucket.delete_objects(Delete={"Objects": [{"Key": key}]})["Deleted"] == [{"Key": key}]
+
+
+@pytest.mark.parametrize("char", ["\x01", "\ufffe"])
+def test_keys_with_a_character_that_xml_lacks(s3_site, bucket, char):
+    key = f"a{char}b"
+    upload = {"Key": key, "UploadId": bucket.create_multipart_upload(Key=key)["UploadId"]}
+    part = {"PartNumber": 1, "ETag": bucket.upload_part(**upload, PartNumber=1, Body=b"data")["ETag"]}
+    assert len(bucket.list_parts(**upload)["Parts"]) == 1
+    assert [unquote(it["Key"]) for it in bucket.list_multipart_uploads(EncodingType="url")["Uploads"]] == [key]
+    assert b"<Key>a&#x%x;b</Key>" % ord(char) in s3_site.send("GET", f"/{bucket.name}?uploads=")[1]
+    bucket.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+    assert [it["Key"] for it in bucket.list_objects(Prefix=key)["Contents"]] == [key]
+    bucket.put("other")
+    with refused("MalformedXML"):
+        bucket.delete_objects(Delete={"Objects": [{"Key": "other"}, {"Key": key}]})
+    assert bucket.listed() == [key, "other"] and bucket.get(key) == b"data"

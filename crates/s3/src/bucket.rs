@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use plait_client::{Download, Kind, Path, Pending, Reader, Stat};
+use plait_client::{Download, Kind, Last, Path, Pending, Reader, Stat};
 use plait_model::access::Right;
 use plait_model::path::ancestors;
 use plait_model::{Container, OrderKey, limits};
@@ -14,7 +14,7 @@ use crate::conditions::Conditions;
 use crate::error::{Error, Result, ensure, error};
 use crate::key::{Key, RESERVED, is_marker, reserved_path};
 use crate::object::Object;
-use crate::sessions::{ReadSession, Seen, Sessions, WriteSession};
+use crate::sessions::{ReadSession, Seen, Sessions, SharedKey, WriteSession};
 use crate::users::User;
 
 pub struct Bucket<'a> {
@@ -37,7 +37,7 @@ pub fn is_content(stat: &Stat) -> bool {
 pub async fn open(reader: &Reader, key: &Key, offset: u64, len: Option<u64>) -> Result<Option<Download>> {
     let opened = match key.is_dir {
         true => reader
-            .stat(&key.path)
+            .find(&key.path, Last::Follow)
             .await
             .map(|stat| Download { stat, chunks: Box::pin(futures::stream::empty()) }),
         false => reader.open(&key.path, offset, len).await,
@@ -68,6 +68,22 @@ pub fn replaced_by<'a>(seen: &'a Seen, key: &Key) -> Result<Option<&'a Stat>> {
 
 fn dirs_above(key: &Key) -> impl Iterator<Item = Path> {
     ancestors(key.path.as_bytes()).filter_map(|dir| Path::file(dir).ok())
+}
+
+/// What orders a write with the key's conditional ones.
+pub enum Ordering<'a> {
+    Shared(SharedKey<'a>),
+    /// It locks the key alone, once these seem to hold.
+    Conditional(&'a Conditions),
+}
+
+impl<'a> Ordering<'a> {
+    pub async fn of(writer: &'a WriteSession, key: &Key, conditions: &'a Conditions) -> Result<Self> {
+        match conditions.bind_writes() {
+            true => Ok(Self::Conditional(conditions)),
+            false => Ok(Self::Shared(writer.share(&key.path).await?)),
+        }
+    }
 }
 
 impl<'a> Bucket<'a> {
@@ -155,15 +171,17 @@ impl<'a> Bucket<'a> {
         (key, conditions): (&Key, &Conditions),
         start: impl FnOnce(Option<&Stat>) -> F,
     ) -> Result<OrderKey> {
-        let seen = self.prepare(writer, &[key]).await?;
-        self.change(writer, (key, conditions), start(replaced_by(&seen, key)?)).await
+        let keys = [key];
+        let (seen, ordering) =
+            futures::try_join!(self.prepare(writer, &keys), Ordering::of(writer, key, conditions))?;
+        self.change(writer, (key, ordering), start(replaced_by(&seen, key)?)).await
     }
 
     /// Makes a change for which `writer` is [prepared](Self::prepare), if the conditions hold, and publishes it.
     pub async fn change(
         &self,
         writer: &WriteSession,
-        (key, conditions): (&Key, &Conditions),
+        (key, ordering): (&Key, Ordering<'_>),
         start: impl Future<Output = plait_client::Result<Pending>>,
     ) -> Result<OrderKey> {
         let write = Box::pin(async {
@@ -171,10 +189,10 @@ impl<'a> Bucket<'a> {
             let written = pending.key();
             pending.await.map(|()| written)
         });
-        if !conditions.bind_writes() {
-            let written = write.await?;
-            return Ok(writer.publish().await.map(|()| written)?);
-        }
+        let conditions = match ordering {
+            Ordering::Shared(shared) => return Ok(shared.publish(write).await?),
+            Ordering::Conditional(conditions) => conditions,
+        };
         let check = async |reader: Reader| conditions.check(find(&reader, key).await?.as_ref());
         // Most losers so need no lock.
         Box::pin(check(self.reader.latest())).await?;

@@ -25,6 +25,7 @@ mod support;
 mod sweep;
 mod uploads;
 mod users;
+mod xml;
 
 pub use server::{Endpoint, Options, Tls};
 pub use users::{Keys, UserFiles};

@@ -1,17 +1,22 @@
 //! A page of a bucket's keys, in S3's order.
 //!
 //! The index sorts the directory `a` before `a-b`, and S3 sorts `a/` after it. So directories wait until their turn.
+//!
+//! A link to a directory is listed as that directory. As in `find -L`, one that leads back to where the walk came from is left out.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use plait_client::{Kind, Last, Listing, Path, Reader, Result, Stat};
+use plait_client::{Error, Kind, Last, Listing, Path, Reader, Result, Stat};
 use plait_model::limits;
+use plait_model::path::ancestors;
 
 use crate::key::{RESERVED, is_marker};
 use crate::object::Object;
 
 /// Entries to ask for where most of them may be passed over.
 const SHORT_PAGE: usize = 128;
+/// A few links can lead to one empty directory in billions of ways.
+const MOST_LINKS_BETWEEN_KEYS: usize = 10_000;
 
 pub struct Query<'a> {
     pub prefix: &'a str,
@@ -42,7 +47,7 @@ pub async fn page(reader: &Reader, query: &Query<'_>) -> Result<Page> {
     let mut page = Page::default();
     let dir = query.prefix.rsplit_once('/').map_or(Ok(Path::default()), |(dir, _)| Path::file(dir));
     let (Ok(dir), 1..) = (dir, query.most) else { return Ok(page) };
-    let mut keys = Keys::open(reader.fixed().await?, dir, query).await?;
+    let mut keys = Walk::open(reader.fixed().await?, dir, query).await?;
     while let Some((key, stat)) = keys.next().await? {
         let is_reserved = key.starts_with(RESERVED);
         let group = if is_reserved { Some(RESERVED) } else { query.group(&key) };
@@ -63,18 +68,102 @@ pub async fn page(reader: &Reader, query: &Query<'_>) -> Result<Page> {
     Ok(page)
 }
 
-/// The keys with a prefix, at one view. If the delimiter is `/`, each subdirectory stands for all that is below it.
-struct Keys<'a> {
-    view: Reader,
+/// The keys with a prefix, at one view.
+struct Walk {
+    /// Each but the first is below a link that the one before has found.
+    levels: Vec<Keys>,
+    most: usize,
+}
+
+impl Walk {
+    async fn open(view: Reader, dir: Path, query: &Query<'_>) -> Result<Self> {
+        let Query { prefix, delimiter, after, most } = *query;
+        let from = [after.as_bytes(), &[0]].concat().max(prefix.into());
+        let open = |real, trail| {
+            let scope = Scope { dir: dir.clone(), real, trail, prefix: prefix.into(), is_flat: delimiter == "/" };
+            Keys::open(view.clone(), scope, from.clone(), most)
+        };
+        let found = view.find_many((!dir.is_root()).then_some(&dir), Last::Follow);
+        let (mut keys, found) = futures::try_join!(open(dir.clone(), Vec::new()), found)?;
+        if let Some(target) = found.into_iter().flatten().find(|it| it.is_dir() && it.path != dir) {
+            let above = view.find_many(Vec::from_iter(ancestors(dir.as_bytes())), Last::Follow).await?;
+            keys = open(target.path, above.into_iter().flatten().map(|it| it.path).collect()).await?;
+        }
+        Ok(Self { levels: vec![keys], most })
+    }
+
+    /// Passes over all keys that start with `group`.
+    fn skip(&mut self, group: &str) -> Result<()> {
+        self.levels.retain(|keys| !keys.scope.prefix.starts_with(group));
+        self.levels.last_mut().map_or(Ok(()), |keys| keys.skip(group))
+    }
+
+    async fn next(&mut self) -> Result<Option<(String, Stat)>> {
+        let mut links = 0;
+        while let Some(keys) = self.levels.last_mut() {
+            match keys.next().await? {
+                None => drop(self.levels.pop()),
+                Some((key, Entry { path, stat, link: Some(link) })) if !keys.scope.is_flat => {
+                    links += 1;
+                    if links > MOST_LINKS_BETWEEN_KEYS {
+                        return Err(Error::Invalid(format!("{links} links in a row lead to no key, up to {key:?}")));
+                    }
+                    let from = keys.from.clone().max(key.clone().into());
+                    keys.skip(&key)?;
+                    let trail = keys.scope.trail.iter().cloned().chain([link]).collect();
+                    let scope = Scope { dir: path, real: stat.path, trail, prefix: key, is_flat: false };
+                    let below = Keys::open(keys.view.clone(), scope, from, self.most.min(SHORT_PAGE)).await?;
+                    self.levels.push(below);
+                }
+                Some((key, entry)) => return Ok(Some((key, entry.stat))),
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The part of a walk that is in one directory's tree.
+struct Scope {
+    /// The directory, as keys name it.
     dir: Path,
-    prefix: &'a str,
+    /// Where that leads.
+    real: Path,
+    /// The real paths from which the walk came here.
+    trail: Vec<Path>,
+    prefix: String,
+    /// Each subdirectory stands for all that is below it.
     is_flat: bool,
+}
+
+struct Entry {
+    /// As keys name it.
+    path: Path,
+    /// For a link, that of its target.
+    stat: Stat,
+    /// Its real path, if it is a link to a directory.
+    link: Option<Path>,
+}
+
+/// The keys and the links to directories in a scope.
+struct Keys {
+    view: Reader,
+    scope: Scope,
     /// No lower key is wanted.
     from: Vec<u8>,
     /// `None` after its last page.
     listing: Option<Listing>,
-    entries: VecDeque<Stat>,
-    waiting: BTreeMap<String, Stat>,
+    entries: VecDeque<Entry>,
+    waiting: BTreeMap<String, Entry>,
+}
+
+/// `path` with `new` in place of `old`, if it is at or below that.
+fn rebased(path: &[u8], old: &Path, new: &Path) -> Option<Vec<u8>> {
+    let rest = path.strip_prefix(old.as_bytes())?;
+    if rest.is_empty() {
+        return Some(new.as_bytes().into());
+    }
+    let rest = if old.is_root() { rest } else { rest.strip_prefix(b"/")? };
+    Some(if new.is_root() { rest.into() } else { [new.as_bytes(), rest].join(&b'/') })
 }
 
 /// A path that is below `bytes`, and so near that few others lie between.
@@ -85,96 +174,114 @@ fn path_before(bytes: &[u8]) -> Option<Path> {
     (1..=nearest.len()).rev().find_map(|len| Path::file(&nearest[..len]).ok())
 }
 
-impl<'a> Keys<'a> {
-    async fn open(view: Reader, dir: Path, query: &Query<'a>) -> Result<Self> {
-        let Query { prefix, delimiter, after, most } = *query;
-        let (from, is_flat) = ([after.as_bytes(), &[0]].concat().max(prefix.into()), delimiter == "/");
-        // These directories sort before `from`, and their keys do not.
-        let passed = (1..from.len()).filter(|&len| from[len..] <= b"/"[..]);
-        let passed: Vec<_> = passed.filter_map(|len| Path::file(&from[..len]).ok()).collect();
-        let passed = passed.into_iter().filter(|path| path.as_bytes().len() + 1 >= prefix.len());
-        let passed: Vec<_> = passed.collect();
+impl Keys {
+    async fn open(view: Reader, scope: Scope, from: Vec<u8>, most: usize) -> Result<Self> {
+        // These directories sort before `from`, and their keys need not.
+        let passed = (1..from.len()).filter(|&len| from[len] <= b'/' && len + 1 >= scope.prefix.len());
+        let real = |len| Path::file(rebased(&from[..len], &scope.dir, &scope.real)?).ok();
+        let passed: Vec<_> = passed.filter_map(real).collect();
 
+        let is_whole_dir = scope.prefix.is_empty() || scope.prefix.ends_with('/');
         let (listing, entries, waiting) = Default::default();
-        let mut keys = Self { view: view.clone(), dir, prefix, is_flat, from, listing, entries, waiting };
-        let is_whole_dir = prefix.is_empty() || prefix.ends_with('/');
+        let mut keys = Self { view: view.clone(), scope, from, listing, entries, waiting };
         keys.seek(1 + if is_whole_dir { most } else { most.min(SHORT_PAGE) })?;
         let (passed, ()) = futures::try_join!(view.stat_many(passed), keys.fill())?;
-        passed.into_iter().flatten().filter(Stat::is_dir).for_each(|dir| keys.hold_back(dir));
+        let passed = keys.scope.resolve(&view, passed.into_iter().flatten().collect()).await?;
+        passed.into_iter().filter(|it| it.stat.is_dir()).for_each(|dir| keys.hold_back(dir));
         Ok(keys)
     }
 
     fn seek(&mut self, entries: usize) -> Result<()> {
-        let listing = self.view.list(&self.dir, !self.is_flat)?;
-        self.listing = Some(listing.resume(path_before(&self.from), entries));
+        let Scope { dir, real, is_flat, .. } = &self.scope;
+        let listing = self.view.list(real, !is_flat)?;
+        self.listing = rebased(&self.from, dir, real).map(|from| listing.resume(path_before(&from), entries));
         self.entries.clear();
         Ok(())
     }
 
-    /// Passes over all keys that start with `group`.
     fn skip(&mut self, group: &str) -> Result<()> {
         // No text has this byte.
         self.from = [group.as_bytes(), &[u8::MAX]].concat();
         let is_beyond_page = self.entries.back().is_none_or(|last| last.path.as_bytes() < &self.from[..]);
-        if is_beyond_page && !self.is_flat && self.listing.is_some() { self.seek(SHORT_PAGE) } else { Ok(()) }
+        let saves_pages = is_beyond_page && !self.scope.is_flat && self.listing.is_some();
+        if saves_pages { self.seek(SHORT_PAGE) } else { Ok(()) }
     }
 
     /// A path that is not UTF-8 has none.
-    fn key_of(&self, stat: &Stat) -> Option<String> {
-        let key = [str::from_utf8(stat.path.as_bytes()).ok()?, if stat.is_dir() { "/" } else { "" }].concat();
-        (key.starts_with(self.prefix) && key.as_bytes() >= &self.from[..]).then_some(key)
+    fn key_of(&self, Entry { path, stat, .. }: &Entry) -> Option<String> {
+        let key = [str::from_utf8(path.as_bytes()).ok()?, if stat.is_dir() { "/" } else { "" }].concat();
+        key.starts_with(&self.scope.prefix).then_some(key)
     }
 
-    fn hold_back(&mut self, dir: Stat) {
-        if is_marker(&dir) || (self.is_flat && dir.path != self.dir) {
+    /// Whether its key is wanted, or one that the walk would find through it.
+    fn is_wanted(&self, (key, entry): &(String, Entry)) -> bool {
+        let is_entered = entry.link.is_some() && !self.scope.is_flat;
+        key.as_bytes() >= &self.from[..] || (is_entered && self.from.starts_with(key.as_bytes()))
+    }
+
+    fn hold_back(&mut self, dir: Entry) {
+        if dir.link.is_some() || is_marker(&dir.stat) || (self.scope.is_flat && dir.path != self.scope.dir) {
             self.waiting.extend(self.key_of(&dir).map(|key| (key, dir)));
         }
     }
 
-    /// Fetches entries if there are none. A link to a regular file gets that file's attributes.
+    /// Fetches entries if there are none.
     async fn fill(&mut self) -> Result<()> {
-        let Some(listing) = self.listing.as_mut().filter(|_| self.entries.is_empty()) else { return Ok(()) };
-        let (mut entries, prefix) = (listing.next_page().await?, self.prefix.as_bytes());
-        let is_beyond = |it: &Stat| it.path.as_bytes() > prefix && !it.path.as_bytes().starts_with(prefix);
-        if entries.last().is_none_or(is_beyond) {
-            entries.retain(|entry| !is_beyond(entry));
-            self.listing = None;
-        }
-        let links: Vec<_> = entries.iter_mut().filter(|entry| entry.kind == Kind::Symlink).collect();
-        if !links.is_empty() {
-            let paths: Vec<_> = links.iter().map(|link| link.path.clone()).collect();
-            let targets = self.view.find_many(paths, Last::Follow).await?;
-            for (link, target) in links.into_iter().zip(targets) {
-                if let Ok(file @ Stat { kind: Kind::File, .. }) = target {
-                    *link = Stat { path: link.path.clone(), ..file };
-                }
+        while let Some(listing) = self.listing.as_mut().filter(|_| self.entries.is_empty()) {
+            let Scope { dir, real, prefix, .. } = &self.scope;
+            let prefix = &rebased(prefix.as_bytes(), dir, real).expect("it begins with its directory")[..];
+            let is_beyond = |it: &Stat| it.path.as_bytes() > prefix && !it.path.as_bytes().starts_with(prefix);
+            let mut stats = listing.next_page().await?;
+            if stats.last().is_none_or(is_beyond) {
+                stats.retain(|stat| !is_beyond(stat));
+                self.listing = None;
             }
+            self.entries = self.scope.resolve(&self.view, stats).await?.into();
         }
-        self.entries = entries.into();
         Ok(())
     }
 
-    async fn next(&mut self) -> Result<Option<(String, Stat)>> {
+    async fn next(&mut self) -> Result<Option<(String, Entry)>> {
         loop {
             self.fill().await?;
             let ahead = self.entries.front().map(|entry| entry.path.as_bytes());
-            if let Some(dir) = self.waiting.first_entry()
-                && ahead.is_none_or(|ahead| dir.key().as_bytes() < ahead)
-            {
-                match dir.remove_entry() {
-                    (key, _) if key.as_bytes() < &self.from[..] => continue,
-                    found => return Ok(Some(found)),
-                }
-            }
-            match self.entries.pop_front() {
-                None => return Ok(None),
-                Some(dir) if dir.is_dir() => self.hold_back(dir),
-                Some(file) => {
-                    if let Some(key) = self.key_of(&file).filter(|_| file.kind == Kind::File) {
-                        return Ok(Some((key, file)));
+            let found = match self.waiting.first_entry() {
+                Some(dir) if ahead.is_none_or(|ahead| dir.key().as_bytes() < ahead) => Some(dir.remove_entry()),
+                _ => match self.entries.pop_front() {
+                    None => return Ok(None),
+                    Some(dir) if dir.stat.is_dir() => {
+                        self.hold_back(dir);
+                        None
                     }
-                }
+                    Some(file) => self.key_of(&file).map(|key| (key, file)),
+                },
+            };
+            if let Some(found) = found.filter(|found| self.is_wanted(found)) {
+                return Ok(Some(found));
             }
         }
+    }
+}
+
+impl Scope {
+    /// The regular files and directories among `stats`, and those that its links lead to.
+    async fn resolve(&self, view: &Reader, stats: Vec<Stat>) -> Result<Vec<Entry>> {
+        let links = stats.iter().filter(|stat| stat.kind == Kind::Symlink);
+        let links: Vec<_> = links.map(|link| link.path.clone()).collect();
+        let targets = if links.is_empty() { Vec::new() } else { view.find_many(links, Last::Follow).await? };
+        let mut targets = targets.into_iter();
+        let entry = |stat: Stat| {
+            let own = stat.path.clone();
+            let stat = if stat.kind == Kind::Symlink { targets.next()?.ok()? } else { stat };
+            let link = (stat.is_dir() && stat.path != own).then(|| own.clone());
+            let leads_back = |to: &Path| *to == stat.path || to.below(&stat.path).is_some();
+            let is_loop = link.is_some() && self.trail.iter().chain(&link).any(leads_back);
+            let path = match self.real == self.dir {
+                true => own,
+                false => Path::file(rebased(own.as_bytes(), &self.real, &self.dir)?).ok()?,
+            };
+            (stat.kind == Kind::File || (stat.is_dir() && !is_loop)).then_some(Entry { path, stat, link })
+        };
+        Ok(stats.into_iter().filter_map(entry).collect())
     }
 }

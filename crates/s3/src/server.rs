@@ -32,7 +32,7 @@ use crate::error::{Error, error};
 use crate::sessions::{self, Sessions};
 use crate::support::Support;
 use crate::users::{UserFiles, Users};
-use crate::{body, guard, spelling, sweep};
+use crate::{body, guard, spelling, sweep, xml};
 
 /// For a handshake, for the next request's head, and for a client that reads nothing, whose view holds back reclaiming.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -149,7 +149,7 @@ impl Worker {
             Err(error) => Err(error),
         };
         let mut response = receipt.take_fault().map_or(outcome, Err).unwrap_or_else(refusal);
-        escape_carriage_returns(response.body_mut());
+        xml::escape(response.body_mut());
         if method == Method::PUT {
             response.extensions_mut().clone_from(&self.spelling);
         }
@@ -160,13 +160,6 @@ impl Worker {
         // The query is left out, since that of a presigned URL is a secret.
         tracing::debug!(%method, path = uri.path(), status = response.status().as_u16(), "answered");
         response
-    }
-}
-
-/// XML parsers read a bare one as a line feed, and so would get another key. It leaves objects alone, since those are streams.
-fn escape_carriage_returns(body: &mut s3s::Body) {
-    if let Some(xml) = body.bytes().filter(|xml| xml.contains(&b'\r')) {
-        *body = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
     }
 }
 

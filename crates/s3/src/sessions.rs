@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use plait_client::{Options, Path, Reader, Result, Session, Stat};
+use plait_client::{Claim, Options, Path, Reader, Result, Session, Stat};
 use plait_model::access::KeyId;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use crate::batcher::Batcher;
 use crate::users::User;
@@ -19,6 +19,8 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 pub const IDLE: Duration = Duration::from_secs(60);
 /// In each pool.
 const MOST_SESSIONS: usize = 1024;
+/// The keys that one session shares at once. It may hold 8,192 locks of that kind.
+const MOST_SHARED: usize = 4096;
 
 /// The records that a look found.
 pub type Seen = Arc<HashMap<Path, Stat>>;
@@ -35,6 +37,35 @@ pub struct WriteSession {
     pub session: Session,
     catch_ups: Batcher<(), ()>,
     publications: Batcher<(), ()>,
+    shares: Arc<Semaphore>,
+}
+
+/// The lock of a write without a condition. While it lasts, no conditional write looks at the key.
+pub struct SharedKey<'a> {
+    writer: &'a WriteSession,
+    held: Option<(Claim, OwnedSemaphorePermit)>,
+    is_unpublished: bool,
+}
+
+impl SharedKey<'_> {
+    /// Runs `write` and publishes it. That fails if the lock was lost, since a conditional write may then have missed it.
+    pub async fn publish<T>(mut self, write: impl Future<Output = Result<T>>) -> Result<T> {
+        self.is_unpublished = true;
+        let written = write.await?;
+        self.writer.publish().await?;
+        let (claim, _turn) = self.held.take().expect("only its end takes it");
+        claim.release_acknowledged().await.map(|()| written)
+    }
+}
+
+impl Drop for SharedKey<'_> {
+    /// A write whose client has gone can still take effect.
+    fn drop(&mut self) {
+        if let Some(held) = self.held.take().filter(|_| self.is_unpublished) {
+            let session = self.writer.session.clone();
+            tokio::spawn(async move { drop((session.publish().await, held)) });
+        }
+    }
 }
 
 /// The records at these paths, at one view. A directory that exists only through its files has none.
@@ -94,7 +125,7 @@ impl From<Session> for WriteSession {
         let catch_ups = batched(&session, 1, |session, _| async move { session.depend_on_published().await });
         let publications =
             batched(&session, 8, |session, _| async move { session.publish_acknowledged().await });
-        Self { session: session.awaited(), catch_ups, publications }
+        Self { session: session.awaited(), catch_ups, publications, shares: Semaphore::new(MOST_SHARED).into() }
     }
 }
 
@@ -109,7 +140,14 @@ impl WriteSession {
         self.publications.call(()).await
     }
 
-    /// Runs `work` between those two steps, while no other session of the site can claim any of `names`.
+    /// Later writes sort after the key's conditional writes so far.
+    pub async fn share(&self, key: &Path) -> Result<SharedKey<'_>> {
+        let turn = self.shares.clone().acquire_owned().await.expect("nothing closes it");
+        let claim = Box::pin(self.session.share_path(key)).await?;
+        Ok(SharedKey { writer: self, held: Some((claim, turn)), is_unpublished: false })
+    }
+
+    /// Catches up, runs `work` and publishes, while nobody else at the site can claim or share any of `names`.
     pub async fn exclusively<T, E: From<plait_client::Error>>(
         &self,
         names: &[Path],

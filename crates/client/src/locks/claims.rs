@@ -263,9 +263,17 @@ impl Session {
         Ok(self.claim_vacant(path, Span::whole(true)).await?.for_writes_to(self, path))
     }
 
-    /// Like [`Self::claim`], whatever is at the paths. It is for a change that depends on what the holder then finds.
+    /// Like [`Self::claim`], whatever is at the paths. It is for a change that depends on what the holder then finds, so it
+    /// also keeps out those who [share](Self::share_path) one of the paths.
     pub async fn claim_names(&self, paths: &[Path]) -> Result<Claim> {
-        let wants = paths.iter().fold(Wants::default(), |wants, path| wants.name(path, Span::whole(true)));
+        let want = |wants: Wants, path| wants.name(path, Span::whole(true)).tree(path);
+        self.acquire(paths.iter().fold(Wants::default(), want), self.0.timeout).await
+    }
+
+    /// Keeps [`Self::claim_names`] from `path`. Any number of callers can do so at once, and none waits for another's
+    /// writes. So the next claim sees only those that were published before the release.
+    pub async fn share_path(&self, path: &Path) -> Result<Claim> {
+        let wants = Wants([((path.clone(), LockKind::Tree), Span::whole(false))].into());
         self.acquire(wants, self.0.timeout).await
     }
 

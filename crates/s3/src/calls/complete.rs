@@ -16,6 +16,7 @@ use crate::key::Key;
 use crate::object::{Digests, Object};
 use crate::sessions::WriteSession;
 use crate::uploads::{Upload, UploadId, no_such_upload};
+use crate::xml;
 
 /// Of all parts but the last, as in S3.
 const SMALLEST_PART: u64 = 5 << 20;
@@ -141,14 +142,13 @@ pub async fn complete(
     let writer = bucket.writer(0).await?;
     let seen = bucket.prepare(&writer, &[&key]).await?;
     let replaced = replaced_by(&seen, &key)?;
-    let names: Vec<_> =
-        [id.record()].into_iter().chain(conditions.bind_writes().then(|| key.path.clone())).collect();
+    let names = [id.record(), key.path.clone()];
     let completion = Completion { id, key, conditions, listed, checksum, input };
     let digests = writer.exclusively(&names, completion.run(&writer, replaced)).await?;
     flush_if_asked(&headers, &writer).await?;
     let output = CompleteMultipartUploadOutput {
         bucket: Some(completion.input.bucket),
-        key: Some(completion.input.key),
+        key: xml::echo(completion.input.key),
         location: Some(uri.path().into()),
         e_tag: digests.etag(),
         checksum_type: digests.checksum.as_ref().map(Checksum::kind),

@@ -7,12 +7,13 @@ use s3s::{S3Request, S3Response};
 
 use super::{flush_if_asked, reply};
 use crate::body::Receipt;
-use crate::bucket::{Bucket, record_at};
+use crate::bucket::{Bucket, Ordering, record_at};
 use crate::conditions::Conditions;
 use crate::error::{Error, Result, ensure};
 use crate::key::{Key, is_marker};
 use crate::receive::Expected;
 use crate::sessions::{Seen, WriteSession};
+use crate::xml;
 
 const MOST_KEYS: usize = 1000;
 
@@ -34,8 +35,9 @@ async fn delete(
     if !applies {
         return conditions.check(None);
     }
+    let ordering = Ordering::of(writer, key, conditions).await?;
     let start = writer.session.start_change(&key.path, Change::Delete);
-    bucket.change(writer, (key, conditions), start).await.map(drop)
+    bucket.change(writer, (key, ordering), start).await.map(drop)
 }
 
 pub async fn one(
@@ -73,6 +75,8 @@ pub async fn many(
     let posted = request.extensions.get::<Receipt>().map(Receipt::take_posted).unwrap_or_default();
     Expected::of(&request.headers)?.verify(&posted)?;
     let Delete { objects, quiet } = request.input.delete;
+    let is_xml = objects.iter().all(|object| xml::can_carry(&object.key));
+    ensure!(is_xml, MalformedXML, "XML cannot carry a control character, so give that key to DeleteObject");
     ensure!(objects.len() <= MOST_KEYS, MalformedXML, "one request may delete {MOST_KEYS} keys");
     let keys: Vec<_> = objects.iter().filter_map(|object| Key::parse(&object.key).ok()).collect();
     let writer = bucket.writer(0).await?;

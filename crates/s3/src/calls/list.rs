@@ -15,6 +15,7 @@ use crate::error::{Result, ensure, error};
 use crate::listing::{self, Page, Query};
 use crate::object::{Object, timestamp};
 use crate::uploads::{Upload, UploadId, no_such_upload, uploads_dir};
+use crate::xml;
 
 const LONGEST_PAGE: i32 = 1000;
 const STANDARD: &str = "STANDARD";
@@ -95,10 +96,11 @@ pub async fn objects(
     let ListObjectsInput { prefix, delimiter, marker, max_keys, encoding_type, .. } = request.input;
     let (encoding, most) = (Encoding::of(&encoding_type)?, page_size(max_keys)?);
     let page = page(&bucket, query([&prefix, &delimiter, &marker], most)?).await?;
+    let prefix = prefix.unwrap_or_default();
     reply(ListObjectsOutput {
         name: Some(bucket.name.to_string()),
         // In this version alone, clients do not decode it.
-        prefix: Some(prefix.unwrap_or_default()),
+        prefix: if xml::can_carry(&prefix) { Some(prefix) } else { encoding.text(prefix) },
         delimiter: encoding.delimiter(delimiter),
         marker: encoding.text(marker.unwrap_or_default()),
         max_keys: Some(most),
@@ -257,7 +259,7 @@ pub async fn parts(
     let parts: Vec<_> = rest.by_ref().take(most as usize).map(describe).collect();
     reply(ListPartsOutput {
         bucket: Some(bucket.name.to_string()),
-        key: Some(key),
+        key: xml::echo(key),
         upload_id: Some(upload_id),
         max_parts: Some(most),
         part_number_marker: Some(after),

@@ -15,6 +15,7 @@ use crate::object::{Digests, timestamp};
 use crate::receive::{Expected, stated_len};
 use crate::sessions::WriteSession;
 use crate::uploads::{MOST_PARTS, Upload, UploadId, no_such_upload};
+use crate::xml;
 
 pub async fn create(
     bucket: Bucket<'_>,
@@ -40,7 +41,7 @@ pub async fn create(
     writer.publish().await?;
     reply(CreateMultipartUploadOutput {
         bucket: Some(input.bucket),
-        key: Some(input.key),
+        key: xml::echo(input.key),
         upload_id: Some(id.as_str().into()),
         checksum_algorithm: algorithm.map(Algorithm::name),
         checksum_type,
