@@ -15,6 +15,19 @@ Nextflow, htslib, DuckDB and rclone speak S3 and carry no token. Their requests 
 
 Reads use sessions that never write, since a session shows its own unpublished writes. Concurrent requests of one thread, user and bucket share a refresh, a look at their paths and a publication.
 
+## Plain writes beside conditional ones
+
+A conditional write must not miss a plain one that sorts before it.
+
+| Option | Outcome |
+| --- | --- |
+| Every write claims the name | A busy key would take one write for each round, and no put would work while a node is late after a power cut. Not built. |
+| The conditional write takes the order key just after what it found | It would sort before its causes. Not built. |
+| A plain write tests the lock afterwards, and repeats itself | Readers could see it, then the other, then it again. Not built. |
+| A plain write shares the lock on the *tree* at its key, which a conditional write takes alone | Kept. Sharers wait neither for each other nor for absent nodes, and a waiting conditional write keeps new ones out. The nodes did not change. |
+
+A put asks for the lock beside its look, and does not wait for the release, so it makes no more trips in a row than before.
+
 ## Other decisions
 
 - **The ETag** is hidden metadata that the index drops at the next write. Ordinary metadata outlives an append, and an MD5 would then lie.

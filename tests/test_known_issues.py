@@ -173,21 +173,3 @@ def test_an_untraced_append_by_writev_with_o_sync_stays_whole(blind_mount, mount
     with ThreadPoolExecutor() as pool:
         list(pool.map(append, (blind_mount, other), (b"a", b"b")))
     assert set((other / "log").read_bytes().split()) == {b"a" * 1023, b"b" * 1023}, PROMISE
-
-
-def test_a_key_with_a_control_character_does_not_stop_the_listing_of_uploads(s3_site, bucket):
-    with contextlib.suppress(bucket.client.exceptions.ClientError):
-        bucket.create_multipart_upload(Key="a\x01b")
-    status, xml = s3_site.send("GET", f"/{bucket.name}?uploads=")
-    bucket.delete_bucket()
-    assert status == 200
-    assert b"\x01" not in xml, PROMISE
-
-
-def test_an_s3_listing_has_the_keys_below_a_link(s3_cluster, bucket, tmp_path):
-    bucket.put("real/a", b"data")
-    with mounted(s3_cluster, "arden", bucket.name, tmp_path) as top:
-        (top / "link").symlink_to("real")
-        s3_cluster.run("arden", "wait", token(top))
-    assert bucket.get("link/a") == b"data"
-    assert "link/a" in bucket.listed(Prefix="link/"), PROMISE

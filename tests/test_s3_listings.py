@@ -19,7 +19,9 @@ def random_text(rng, most):
 
 def test_pages_have_what_s3_would_list_in_its_order(bucket):
     rng = random.Random(1)
-    valid = [key for key in (random_text(rng, 6) for _ in range(900)) if key and key[0] != "/" and "//" not in key]
+    valid = [
+        key for key in (random_text(rng, 6) for _ in range(900)) if key and key[0] != "/" and "//" not in key
+    ]
     keys = list({key.removesuffix("/"): key for key in valid}.values())
     with ThreadPoolExecutor(10) as pool:
         list(pool.map(bucket.put, keys))

@@ -292,7 +292,9 @@ def test_keys_with_a_character_that_xml_lacks(s3_site, bucket, char):
     upload = {"Key": key, "UploadId": bucket.create_multipart_upload(Key=key)["UploadId"]}
     part = {"PartNumber": 1, "ETag": bucket.upload_part(**upload, PartNumber=1, Body=b"data")["ETag"]}
     assert len(bucket.list_parts(**upload)["Parts"]) == 1
-    assert [unquote(it["Key"]) for it in bucket.list_multipart_uploads(EncodingType="url")["Uploads"]] == [key]
+    assert [unquote(it["Key"]) for it in bucket.list_multipart_uploads(EncodingType="url")["Uploads"]] == [
+        key
+    ]
     assert b"<Key>a&#x%x;b</Key>" % ord(char) in s3_site.send("GET", f"/{bucket.name}?uploads=")[1]
     bucket.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
     assert [it["Key"] for it in bucket.list_objects(Prefix=key)["Contents"]] == [key]

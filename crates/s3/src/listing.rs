@@ -80,7 +80,8 @@ impl Walk {
         let Query { prefix, delimiter, after, most } = *query;
         let from = [after.as_bytes(), &[0]].concat().max(prefix.into());
         let open = |real, trail| {
-            let scope = Scope { dir: dir.clone(), real, trail, prefix: prefix.into(), is_flat: delimiter == "/" };
+            let scope =
+                Scope { dir: dir.clone(), real, trail, prefix: prefix.into(), is_flat: delimiter == "/" };
             Keys::open(view.clone(), scope, from.clone(), most)
         };
         let found = view.find_many((!dir.is_root()).then_some(&dir), Last::Follow);
@@ -106,7 +107,9 @@ impl Walk {
                 Some((key, Entry { path, stat, link: Some(link) })) if !keys.scope.is_flat => {
                     links += 1;
                     if links > MOST_LINKS_BETWEEN_KEYS {
-                        return Err(Error::Invalid(format!("{links} links in a row lead to no key, up to {key:?}")));
+                        return Err(Error::Invalid(format!(
+                            "{links} links in a row lead to no key, up to {key:?}"
+                        )));
                     }
                     let from = keys.from.clone().max(key.clone().into());
                     keys.skip(&key)?;
@@ -230,7 +233,8 @@ impl Keys {
         while let Some(listing) = self.listing.as_mut().filter(|_| self.entries.is_empty()) {
             let Scope { dir, real, prefix, .. } = &self.scope;
             let prefix = &rebased(prefix.as_bytes(), dir, real).expect("it begins with its directory")[..];
-            let is_beyond = |it: &Stat| it.path.as_bytes() > prefix && !it.path.as_bytes().starts_with(prefix);
+            let is_beyond =
+                |it: &Stat| it.path.as_bytes() > prefix && !it.path.as_bytes().starts_with(prefix);
             let mut stats = listing.next_page().await?;
             if stats.last().is_none_or(is_beyond) {
                 stats.retain(|stat| !is_beyond(stat));
@@ -246,7 +250,9 @@ impl Keys {
             self.fill().await?;
             let ahead = self.entries.front().map(|entry| entry.path.as_bytes());
             let found = match self.waiting.first_entry() {
-                Some(dir) if ahead.is_none_or(|ahead| dir.key().as_bytes() < ahead) => Some(dir.remove_entry()),
+                Some(dir) if ahead.is_none_or(|ahead| dir.key().as_bytes() < ahead) => {
+                    Some(dir.remove_entry())
+                }
                 _ => match self.entries.pop_front() {
                     None => return Ok(None),
                     Some(dir) if dir.stat.is_dir() => {

@@ -125,7 +125,12 @@ impl From<Session> for WriteSession {
         let catch_ups = batched(&session, 1, |session, _| async move { session.depend_on_published().await });
         let publications =
             batched(&session, 8, |session, _| async move { session.publish_acknowledged().await });
-        Self { session: session.awaited(), catch_ups, publications, shares: Semaphore::new(MOST_SHARED).into() }
+        Self {
+            session: session.awaited(),
+            catch_ups,
+            publications,
+            shares: Semaphore::new(MOST_SHARED).into(),
+        }
     }
 }
 
