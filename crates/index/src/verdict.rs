@@ -405,7 +405,8 @@ impl<'a> Judge<'a> {
     }
 
     /// Whether a write that applies at the floor is void there, and dismissed or in a late file. `has_ended` if the floor
-    /// has the end of its file. Once that is so it stays so, or freed bytes would be sought.
+    /// has the end of its file. A file whose beginning was declared lost needs no end. Once that is so it stays so, or
+    /// freed bytes would be sought.
     fn is_released(
         &mut self,
         table: &dyn Table,
@@ -414,8 +415,13 @@ impl<'a> Judge<'a> {
         has_ended: bool,
     ) -> Result<bool> {
         // One that has only lost to a rewrite can be admitted again, by a truncation that arrives late.
-        if !has_ended || !record.is_kept_if_void {
-            return Ok(has_ended);
+        if !has_ended {
+            let declared = Absent::declared(self.absent.lost);
+            return Ok(!declared.is_empty()
+                && self.is_dismissed(table, group_of(record), record.key.time)?
+                && !record::has_beginning(table, &self.name, born, declared, |_| true)?.0);
+        } else if !record.is_kept_if_void {
+            return Ok(true);
         }
         let sight = Sight { view: &self.retained.floor.clone().into(), lost: self.absent.lost };
         if self.is_dismissed(table, group_of(record), record.key.time)? {

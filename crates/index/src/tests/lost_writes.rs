@@ -7,7 +7,7 @@ use plait_model::query::{Detail, Found, Query};
 use plait_model::topology::Lost;
 use plait_model::{Change, LaneId, OrderKey, Piece, Position, stored};
 
-use super::reclaim::{ids, retained};
+use super::reclaim::{ids, named_after_loss, retained};
 use super::rig::{self, Asker, Byte, CONTAINER, Script, append, blocks, bytes, data, put};
 use crate::Replica;
 
@@ -347,6 +347,18 @@ fn a_write_in_a_late_file_is_not_listed_and_goes_with_that() {
     let late = script.now().list("", true, 9).0.remove(0).stat.path;
     script.rename_away(2, 4, str::from_utf8(late.as_bytes()).unwrap());
     assert_eq!(kept(&script), [0; 0]);
+}
+
+#[test]
+fn a_write_to_a_file_whose_beginning_was_lost_is_kept_until_it_is_dismissed() {
+    let mut script = script();
+    store(&mut script, 2, 2, append(200, 4).to_file(BORN));
+    let lost = [Lost { lane: LaneId(0), range: 0..1, time: 3 }];
+    let is_kept = |it: &Script| named_after_loss(&it.replica, &retained(&it.cut, &[]), &lost).covers(&(200..201));
+    let [write] = listed(&Asker { lost: &lost, ..script.now() }).try_into().unwrap();
+    assert!(is_kept(&script));
+    dismiss(&mut script, 4, &write);
+    assert!(!is_kept(&script));
 }
 
 #[test]

@@ -9,6 +9,7 @@ use plait_model::change::{Amendment, MovedData};
 use plait_model::late::Departure;
 use plait_model::query::{Ask, Detail, Found, Growth, GrowthCursor, Query};
 use plait_model::retained::Kept;
+use plait_model::topology::Lost;
 use plait_model::usage::Region;
 use plait_model::{Change, Cut, LaneCut, LaneId, Moved, OrderKey, Ranges, Retained};
 use proptest::prelude::*;
@@ -33,8 +34,12 @@ pub fn retained(floor: &Cut, kept: &[&Cut]) -> Arc<Retained> {
 
 /// The offsets that are named in the lane of [`data`]. Its ids are below 2^32.
 fn named(replica: &Replica, retained: &Arc<Retained>) -> Ranges {
+    named_after_loss(replica, retained, &[])
+}
+
+pub fn named_after_loss(replica: &Replica, retained: &Arc<Retained>, lost: &[Lost]) -> Ranges {
     let listed = (0..=(1 << 32) / Region::BYTES).map(|number| Region { lane: LaneId(1), number }).collect();
-    let (survey, _) = replica.survey(retained, &retained.horizon, &[], &listed).unwrap().unwrap();
+    let (survey, _) = replica.survey(retained, &retained.horizon, lost, &listed).unwrap().unwrap();
     let lists =
         survey.into_values().flat_map(|usage| usage.archived.into_iter().chain([usage.ranges.unwrap()]));
     lists.flat_map(|list| list.ranges().unwrap()).collect()
