@@ -1,21 +1,22 @@
 //! Writes that are stored and do not show: listing, reading and dismissing them.
 
+mod copy;
 mod misplaced;
 mod reasons;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use futures::{StreamExt, stream};
 use plait_model::lost::{Dismissal, Form, Gaps, Group, Hidden, Id, LostQuery};
 use plait_model::status::Status;
 use plait_model::topology::ZoneId;
-use plait_model::{Change, LaneId, LogId, Path, Time, View, limits};
+use plait_model::{Change, LaneId, LogId, Path, Time, View};
 use plait_protocol::Error;
-use plait_protocol::wire::client::{At, Call, Content, Read, Value};
+use plait_protocol::wire::client::{At, Call, Read, Value};
 
+pub use self::copy::{LostCopy, MissingBytes};
 use self::reasons::Reasons;
 use crate::port::unexpected;
-use crate::{Download, Listing, Pending, Reader, Result, Session};
+use crate::{Listing, Pending, Reader, Result, Session};
 
 /// One session's writes to one path that do not show.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -164,48 +165,6 @@ impl LostWrites {
         let users = self.reader.authors(logs.into_iter()).await?;
         writes.iter_mut().for_each(|write| write.user.clone_from(&users[&write.log]));
         Ok(writes)
-    }
-
-    /// Streams the copy of one of these. It has the mode of a late file, since the original may have been private.
-    pub async fn download(&self, write: &LostWrite) -> Result<Download> {
-        let lost = std::iter::successors(Some(self), |it| it.rest.as_deref())
-            .find(|it| it.session().zone() == write.zone)
-            .unwrap_or(self);
-        if write.is_misplaced_file {
-            let mut file = lost.reader.download(&write.path, 0, None).await?;
-            (file.stat.kind, file.stat.mode) = (plait_model::Kind::File, plait_model::late::MODE);
-            return Ok(file);
-        }
-        let (reader, view, LostWrite { record, group, path, time, .. }) =
-            (lost.reader.clone(), lost.view.clone(), write.clone());
-        let (len, gaps) = (limits::REPLY as u64, lost.gaps.clone());
-        let read = move |offset| {
-            let query = LostQuery::Bytes { record: record.clone(), group, offset, len, gaps: gaps.clone() };
-            let (reader, view) = (reader.clone(), view.clone());
-            async move {
-                let Value::Contents(mut contents) = ask(&reader, &view, query).await? else {
-                    return Err(unexpected());
-                };
-                contents.pop().flatten().ok_or_else(|| Error::Invalid("the write is no longer listed".into()))
-            }
-        };
-        let Content { mut stat, data } = read(0).await?;
-        (stat.path, stat.mode, stat.mtime) =
-            (path, plait_model::late::MODE, time.try_into().unwrap_or(i64::MAX));
-        stat.meta.clear();
-        let size = stat.size;
-        let rest = stream::try_unfold(data.len() as u64, move |offset| {
-            let reading = (offset < size).then(|| read(offset));
-            async move {
-                let Some(reading) = reading else { return Ok(None) };
-                let data =
-                    Some(reading.await?.data).filter(|data| !data.is_empty()).ok_or_else(unexpected)?;
-                let end = offset + data.len() as u64;
-                Ok(Some((data, end)))
-            }
-        });
-        let first = Some(data).filter(|data| !data.is_empty()).map(Ok);
-        Ok(Download { stat, chunks: stream::iter(first).chain(rest).boxed() })
     }
 }
 

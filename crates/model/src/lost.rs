@@ -127,7 +127,7 @@ pub struct Hidden {
     pub size: u64,
     /// Its log is held back.
     pub is_held: bool,
-    /// Its writes name bytes that the copy lacks.
+    /// Its writes name lost bytes, which the copy lacks.
     pub has_gaps: bool,
     /// Where its first write is.
     pub position: Position,
@@ -180,6 +180,25 @@ impl Item for Hidden {
 /// What no node has of the lanes that have ended. The copy of a held-back write leaves it out.
 pub type Gaps = Vec<(LaneId, Range<Offset>)>;
 
+/// How much of a range to read. One piece that no site has fails a read, so a copy goes past that piece by piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pieces {
+    All,
+    First,
+    FirstAsZeros,
+}
+
+impl Pieces {
+    pub fn select(self, pieces: &mut Vec<Piece>) {
+        if self != Self::All {
+            pieces.truncate(1);
+        }
+        if let (Self::FirstAsZeros, [first]) = (self, &mut pieces[..]) {
+            *first = Piece::Zeros(first.size());
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LostQuery {
     /// A page of the unsaved files.
@@ -187,7 +206,7 @@ pub enum LostQuery {
     /// A page of the other groups.
     Hidden { after: Option<Path>, gaps: Gaps },
     /// A range of a group's bytes, as a file.
-    Bytes { record: Path, group: Group, offset: u64, len: u64, gaps: Gaps },
+    Bytes { record: Path, group: Group, offset: u64, len: u64, gaps: Gaps, pieces: Pieces },
     /// Who opened each of up to [`Self::LOGS`] logs of the container.
     Authors(Vec<(LaneId, LogId)>),
 }

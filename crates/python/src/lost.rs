@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use plait_client::{Download, LostWrite, Result, Session};
+use plait_client::{LostCopy, LostWrite, Result, Session};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
@@ -37,7 +37,7 @@ async fn find(session: &Session, all: Vec<Which>) -> Result<Vec<LostWrite>> {
     Ok(writes)
 }
 
-async fn open(session: &Session, which: Which) -> Result<Download> {
+async fn open(session: &Session, which: Which) -> Result<LostCopy> {
     let write = find(session, vec![which]).await?.swap_remove(0);
     session.lost().await?.download(&write).await
 }
@@ -65,13 +65,16 @@ impl Lost {
 
     #[staticmethod]
     fn chunks(py: Python<'_>, connection: &Connection, which: Which) -> PyResult<Items> {
-        Ok(Items::new(Source::Chunks(Ok(block(py, open(connection.session(py)?, which))?))))
+        Ok(Items::new(Source::Chunks(Ok(block(py, open(connection.session(py)?, which))?.checked()))))
     }
 
     #[staticmethod]
     fn download(py: Python<'_>, connection: &Connection, which: Which, local: PathBuf) -> PyResult<()> {
         let session = connection.session(py)?;
-        block(py, async { plait_transfer::save(open(session, which).await?, &local).await })
+        block(py, async {
+            let LostCopy { file, missing } = open(session, which).await?;
+            plait_transfer::save(file, &local).await.and_then(|()| Ok(missing.check()?))
+        })
     }
 
     #[staticmethod]

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use plait_client::{Error, LostWrite, LostWrites, Session};
+use plait_client::{Error, LostCopy, LostWrite, LostWrites, Session};
 use plait_model::Container;
 use plait_net::config::ClientConfig;
 
@@ -83,8 +83,13 @@ impl Command {
 
 async fn get(mut lost: LostWrites, id: &str, to: &Path) -> Result<()> {
     let write = lost.find(&[id.into()]).await?.swap_remove(0);
-    let copy = lost.download(&write).await?;
-    if to == "-" { print(copy).await } else { Ok(unless_interrupted(plait_transfer::save(copy, to)).await??) }
+    let LostCopy { file, missing } = lost.download(&write).await?;
+    if to == "-" {
+        print(file).await?
+    } else {
+        unless_interrupted(plait_transfer::save(file, to)).await??
+    }
+    Ok(missing.check()?)
 }
 
 async fn list(session: &Session, mut lost: LostWrites, json: bool) -> Result<()> {

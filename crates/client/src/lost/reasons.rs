@@ -26,6 +26,10 @@ pub struct Reasons {
     is_partial: bool,
 }
 
+pub fn tells_of_gaps(why: &str) -> bool {
+    why == PARTIAL || why.ends_with(GAPS)
+}
+
 fn awaited(log: &HeldBack) -> String {
     match (log.lacks.first(), log.waits_for.first()) {
         (Some(bytes), _) => format!("{HELD}, because it names freed bytes of lane {}", bytes.lane),
@@ -68,8 +72,8 @@ impl Reasons {
         };
         if hidden.is_held {
             why.push(self.of_log(hidden.position)?);
-            why.extend(hidden.has_gaps.then(|| GAPS.into()));
         }
+        why.extend((hidden.has_gaps && !matches!(hidden.group, Group::Partial(_))).then(|| GAPS.into()));
         Some(why.join("; "))
     }
 

@@ -43,9 +43,9 @@ pub fn answer(now: Reader, container: &str, query: &LostQuery) -> Result<Found> 
                 pager.walk(now.table, |pager, name, cursor| add(now, &gaps, pager, name, cursor))?.pack(),
             )
         }
-        &LostQuery::Bytes { ref record, group, offset, len, ref gaps } => {
+        &LostQuery::Bytes { ref record, group, offset, len, ref gaps, pieces } => {
             let (len, name) = (len.min(limits::REPLY as u64), key::name(container, record.as_bytes()));
-            let file = match group {
+            let mut file = match group {
                 Group::Unsaved => unsaved::file(now, container, record, offset, len)?,
                 _ => {
                     let mut groups = match group {
@@ -59,6 +59,7 @@ pub fn answer(now: Reader, container: &str, query: &LostQuery) -> Result<Found> 
                         .transpose()?
                 }
             };
+            file.iter_mut().for_each(|file| pieces.select(&mut file.pieces));
             Found::File { file, hinted: false }
         }
         LostQuery::Authors(logs) => {

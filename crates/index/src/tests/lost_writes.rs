@@ -2,7 +2,7 @@
 
 use plait_model::change::{Amendment, MovedData};
 use plait_model::late::Departure;
-use plait_model::lost::{Dismissal, Form, Group, Hidden, LostQuery, Unsaved};
+use plait_model::lost::{Dismissal, Form, Group, Hidden, LostQuery, Pieces, Unsaved};
 use plait_model::query::{Detail, Found, Query};
 use plait_model::topology::Lost;
 use plait_model::{Change, LaneId, OrderKey, Piece, Position, stored};
@@ -60,6 +60,7 @@ fn copies(asker: &Asker) -> Vec<(Form, Vec<Byte>)> {
                 offset: copy.len() as u64,
                 len: 5,
                 gaps: Vec::new(),
+                pieces: Pieces::All,
             };
             let Found::File { file: Some(file), .. } = asker.ask(Query::Lost(query)).found else {
                 panic!("no file")
@@ -354,11 +355,25 @@ fn a_write_to_a_file_whose_beginning_was_lost_is_kept_until_it_is_dismissed() {
     let mut script = script();
     store(&mut script, 2, 2, append(200, 4).to_file(BORN));
     let lost = [Lost { lane: LaneId(0), range: 0..1, time: 3 }];
-    let is_kept = |it: &Script| named_after_loss(&it.replica, &retained(&it.cut, &[]), &lost).covers(&(200..201));
+    let is_kept =
+        |it: &Script| named_after_loss(&it.replica, &retained(&it.cut, &[]), &lost).covers(&(200..201));
     let [write] = listed(&Asker { lost: &lost, ..script.now() }).try_into().unwrap();
     assert!(is_kept(&script));
     dismiss(&mut script, 4, &write);
     assert!(!is_kept(&script));
+}
+
+#[test]
+fn an_entry_says_that_it_lacks_a_write_whose_bytes_were_declared_lost() {
+    let mut script = script();
+    script.write(0, 2, "f", Change::Delete);
+    store(&mut script, 2, 3, append(200, 4).to_file(BORN));
+    store(&mut script, 2, 4, append(300, 4).to_file(BORN));
+    assert!(!listed(&script.now())[0].has_gaps);
+    let lost = [Lost { lane: LaneId(1), range: 200..204, time: 9 }];
+    let asker = Asker { lost: &lost, ..script.now() };
+    assert_eq!(copies(&asker), [(Form::Appends, bytes(&[data(300, 4)]))]);
+    assert!(listed(&asker)[0].has_gaps);
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! Nothing is silent: each acknowledged write shows, was overwritten, or is listed as lost with its bytes.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use plait_model::lost::Group;
-use plait_model::{OrderKey, Path, View};
+use plait_model::{OrderKey, Path, Ranges, View};
 
 use super::history::{Op, OpId};
 use super::{Effect, Oracle};
@@ -13,6 +15,8 @@ pub struct Listed {
     pub time: u64,
     pub group: Group,
     pub copy: Option<Bytes>,
+    /// The copy did not end in an error.
+    pub is_whole: bool,
 }
 
 /// A write that must be listed.
@@ -22,6 +26,8 @@ pub struct Hidden {
     key: OrderKey,
     /// What the copy must have, unless later writes may have changed that or its bytes may be gone.
     effect: Option<Effect>,
+    /// The bytes of that which went with a destroyed site. A copy may lack just those, if it says so.
+    gone: Ranges,
 }
 
 fn plain(effect: &Effect) -> &Effect {
@@ -41,17 +47,24 @@ fn overwrites(later: &Effect, effect: &Effect) -> bool {
 }
 
 impl Hidden {
-    fn is_in(&self, Listed { path, time, copy, .. }: &Listed) -> bool {
-        let has = |effect| match (plain(effect), copy) {
-            (Effect::Put(data), Some(copy)) => copy.starts_with(data),
-            (Effect::Append(data), Some(copy)) => {
-                data.is_empty() || copy.windows(data.len()).any(|it| it == data)
-            }
-            (Effect::WriteAt(offset, data), Some(copy)) => {
-                copy.get(*offset..offset + data.len()) == Some(data)
-            }
-            (Effect::Put(_) | Effect::Append(_) | Effect::WriteAt(..), None) => false,
-            _ => true,
+    fn is_in(&self, Listed { path, time, copy, is_whole, .. }: &Listed) -> bool {
+        let has = |effect| {
+            let (offset, data) = match plain(effect) {
+                Effect::Put(data) => (Some(0), data),
+                Effect::Append(data) => (None, data),
+                Effect::WriteAt(offset, data) => (Some(*offset), data),
+                _ => return true,
+            };
+            let Some(copy) = copy else { return false };
+            let has_part = |part: Range<u64>| {
+                let (start, end) = (part.start as usize, part.end as usize);
+                match offset {
+                    Some(offset) => copy.get(offset + start..offset + end) == Some(&data[start..end]),
+                    None => copy.windows(end - start).any(|it| *it == data[start..end]),
+                }
+            };
+            let excused = if *is_whole { &Ranges::default() } else { &self.gone };
+            excused.gaps(0..data.len() as u64).iter().all(has_part)
         };
         *path == self.path && *time >= self.key.time && self.effect.as_ref().is_none_or(has)
     }
@@ -81,6 +94,25 @@ impl Oracle {
                 }
             }
         }
+    }
+
+    /// The bytes of a write that were stored at a destroyed site, and that no other site has.
+    fn gone_with_a_site(&self, op: OpId, path: &Path) -> Ranges {
+        let (mut gone, mut left) = (Ranges::default(), Ranges::default());
+        let records = self.history.ops[op].attempts.iter().flat_map(|it| &it.records);
+        for record in records.filter(|record| record.path == *path) {
+            let mut at = 0;
+            for piece in &record.pieces {
+                let is_gone = piece.block().is_some_and(|block| {
+                    let range = block.range();
+                    let mut holders = self.disks.holders(block.lane, &range).chain([block.lane.author()]);
+                    holders.all(|node| self.destroyed.contains(&node.site))
+                });
+                if is_gone { &mut gone } else { &mut left }.insert(at..at + piece.size());
+                at += piece.size();
+            }
+        }
+        gone.without(&left)
     }
 
     /// The acknowledged writes that a settled site with this view must list.
@@ -133,7 +165,8 @@ impl Oracle {
                 } else {
                     continue;
                 };
-                hidden.push(Hidden { path: path.clone(), key, effect: effect.cloned() });
+                let gone = self.gone_with_a_site(id, path);
+                hidden.push(Hidden { path: path.clone(), key, effect: effect.cloned(), gone });
             }
         }
         hidden

@@ -1,6 +1,7 @@
 //! Writes that cannot show, and that `plait lost` gives instead.
 
-use plait_client::{Error, LostWrite};
+use futures::TryStreamExt;
+use plait_client::{Error, LostCopy, LostWrite};
 use plait_model::SiteId;
 use plait_sim::{Fullness, node, noise, users};
 
@@ -137,6 +138,7 @@ fn the_copy_of_a_void_write_says_whether_its_bytes_are_out_of_reach_or_gone() {
         writer.put("log", "first").await.unwrap();
         let born = writer.session.latest().stat("log").await.unwrap().lineage.born.unwrap();
         writer.put("log", "second").await.unwrap();
+        writer.write("log", Effect::ToFile(born, append("flushed").into())).await.unwrap();
         writer.flush(SOON).await.unwrap();
         fill(sim, THERE.0, Fullness::Small);
         sim.sleep(SOON).await;
@@ -149,14 +151,17 @@ fn the_copy_of_a_void_write_says_whether_its_bytes_are_out_of_reach_or_gone() {
             let reader = open(sim, node(1, 0)).await;
             let mut lost = reader.session.lost().await.unwrap();
             let [write] = lost.rest().await.unwrap().try_into().unwrap();
-            lost.download(&write).await.err()
+            lost.download(&write).await
         };
-        let error = copy().await;
+        let error = copy().await.err();
         assert!(matches!(&error, Some(Error::Unavailable(why)) if why.contains("retire")), "{error:?}");
         sim.retire(HERE).await;
         sim.sleep(SOON).await;
-        let error = copy().await;
-        assert!(matches!(error, Some(Error::Lost(_))), "{error:?}");
+        let LostCopy { file, missing } = copy().await.unwrap();
+        assert_eq!(file.chunks.try_collect::<Vec<_>>().await.unwrap().concat(), b"flushed\0\0\0\0\0\0\0");
+        let error = missing.check();
+        assert!(matches!(&error, Err(Error::Lost(why)) if why.contains("(7 to 13)")), "{error:?}");
+        sim.check_lost(THERE).await;
     });
 }
 

@@ -1,5 +1,6 @@
 //! The file that a group of writes makes by itself.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use plait_model::codec::Damaged;
@@ -7,6 +8,8 @@ use plait_model::lost::{Form, Group, Hidden};
 use plait_model::query::{File, Stat};
 use plait_model::{Block, Change, Kind, Moved, OrderKey, Path, Position, Ranges};
 
+use super::Groups;
+use crate::absent::Absent;
 use crate::error::Result;
 use crate::fold::Window;
 use crate::history::Reader;
@@ -28,15 +31,18 @@ pub struct Write {
     gaps: Ranges,
     /// Some of its blocks are to be had.
     pub has_data: bool,
+    /// Some that the copy should have are not.
+    pub has_lost_data: bool,
 }
 
 impl Write {
-    /// `None` for a rename's record at the old path. `is_there` gets each block, and the record's bytes that are in it.
+    /// `None` for a rename's record at the old path. `counts` gets each block, and the record's bytes that are in it.
     pub fn of(
         table: &dyn Table,
         name: &[u8],
         (record, position): (&Record, Position),
-        is_there: impl Fn(Range<u64>, Block) -> bool,
+        absent: Absent,
+        counts: impl Fn(Range<u64>, Block) -> bool,
     ) -> Result<Option<Self>> {
         let (form, offset, truncates) = match record.change {
             Change::Put { ref attrs, .. } if attrs.kind == Kind::Symlink => (Form::Symlink, 0, true),
@@ -50,14 +56,25 @@ impl Write {
             Change::SetAttrs { .. } => (Form::Attributes, 0, false),
             _ => return Ok(None),
         };
-        let (mut gaps, mut has_data) = (Ranges::default(), false);
-        record.blocks(table, name, |bytes, block| match is_there(bytes.clone(), block) {
-            true => has_data = true,
-            false => gaps.insert(bytes),
+        let (mut gaps, mut has_data, mut has_lost_data) = (Ranges::default(), false, false);
+        record.blocks(table, name, |bytes, block| {
+            let (counts, is_lost) = (counts(bytes.clone(), block), absent.has_some_of(block));
+            has_lost_data |= counts && is_lost;
+            if counts && !is_lost { has_data = true } else { gaps.insert(bytes) }
         })?;
         let size = record.size();
         let len = gaps.iter().last().filter(|gap| gap.end == size).map_or(size, |gap| gap.start);
-        Ok(Some(Self { key: record.key, position, form, offset, len, truncates, gaps, has_data }))
+        Ok(Some(Self {
+            key: record.key,
+            position,
+            form,
+            offset,
+            len,
+            truncates,
+            gaps,
+            has_data,
+            has_lost_data,
+        }))
     }
 
     /// Whether nothing before it matters.
@@ -72,6 +89,35 @@ impl Write {
         let value = cursor.row().filter(|(found, _)| *found == row).map(|(_, value)| value);
         let record = value.and_then(|value| Record::decode(self.key, self.position, value));
         Ok(record.ok_or(Damaged("lost write"))?)
+    }
+}
+
+/// Gathers the writes that have some of their bytes left.
+#[derive(Default)]
+pub struct Survivors {
+    groups: Groups,
+    /// The key of the last, whose other copies are not needed.
+    pub last: Option<OrderKey>,
+    /// The writes that have none.
+    lost: BTreeSet<(Group, OrderKey)>,
+}
+
+impl Survivors {
+    pub fn add(&mut self, group: Group, write: Write) {
+        if write.has_data {
+            self.lost.remove(&(group, write.key));
+            self.last = Some(write.key);
+            self.groups.entry(group).or_default().0.push(write);
+        } else if write.has_lost_data {
+            self.lost.insert((group, write.key));
+        }
+    }
+
+    pub fn into_groups(mut self) -> Groups {
+        for (group, _) in self.lost {
+            self.groups.entry(group).and_modify(|writes| writes.0[0].has_lost_data = true);
+        }
+        self.groups
     }
 }
 
@@ -104,7 +150,7 @@ impl Writes {
         };
         let (size, position, time) = (self.size(), first.position, last.key.time);
         let is_held = matches!(group, Group::Held { .. });
-        let has_gaps = self.0.iter().any(|write| !write.gaps.is_empty());
+        let has_gaps = self.0.iter().any(|write| write.has_lost_data);
         Some(Hidden { record, group, form, size, is_held, has_gaps, position, time, unsaved: None })
     }
 

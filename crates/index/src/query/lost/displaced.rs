@@ -4,7 +4,7 @@ use plait_model::lost::Group;
 use plait_model::{OrderKey, Retained};
 
 use super::Groups;
-use super::copy::Write;
+use super::copy::{Survivors, Write};
 use crate::absent::Absent;
 use crate::error::Result;
 use crate::history::Reader;
@@ -16,7 +16,7 @@ use crate::verdict::Judge;
 pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
     let retained = Retained { floor: now.sight.view.cut.clone(), ..Retained::default() };
     let absent = Absent::declared(now.sight.lost);
-    let (mut judge, mut groups, mut listed) = (Judge::new(&retained, absent), Groups::new(), None);
+    let (mut judge, mut survivors) = (Judge::new(&retained, absent), Survivors::default());
     let mut cursor = Cursor::name(now.table, name)?;
     while let Some((row, value)) = cursor.row() {
         if let Some((mut record, position)) = Record::in_row(row, value)?
@@ -25,20 +25,17 @@ pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
             record.look_for(now.table, name, absent)?;
             if judge.matters(name, &record, position)
                 && !judge.is_void(now.table, &record)?
-                && let Some(group) = judge.displaced_group().filter(|_| listed != Some(record.key))
+                && let Some(group) = judge.displaced_group().filter(|_| survivors.last != Some(record.key))
             {
-                let is_there =
-                    |bytes, block| !absent.has_some_of(block) && judge.shows(&record.change, bytes, block);
-                let write = Write::of(now.table, name, (&record, position), is_there)?;
-                if let Some(write) = write.filter(|write| write.has_data) {
-                    listed = Some(record.key);
-                    groups.entry(group).or_default().0.push(write);
+                let counts = |bytes, block| judge.shows(&record.change, bytes, block);
+                if let Some(write) = Write::of(now.table, name, (&record, position), absent, counts)? {
+                    survivors.add(group, write);
                 }
             }
         }
         cursor.advance()?;
     }
-    Ok(groups)
+    Ok(survivors.into_groups())
 }
 
 /// Whether the put with this key has replaced such a file.

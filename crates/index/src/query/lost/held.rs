@@ -35,7 +35,7 @@ pub fn groups(now: Reader, gaps: &LaneRanges, name: &[u8]) -> Result<Groups> {
     each_held(now, name, |record, position| {
         let run = runs.entry(record.key.session).or_default();
         if !run.has_ended {
-            let write = Write::of(now.table, name, (record, position), |_, it| !absent.has_some_of(it))?;
+            let write = Write::of(now.table, name, (record, position), absent, |_, _| true)?;
             // After a rename, they are in the put at the new path.
             run.has_ended = write.as_ref().is_none_or(Write::starts_afresh);
             run.writes.extend(write);

@@ -50,7 +50,7 @@ fn held_back(now: Reader, name: &[u8]) -> Result<Option<(Hidden, Writes)>> {
     let (absent, mut found) = (Absent::declared(now.sight.lost), None);
     held::each_held(now, name, |record, position| {
         if let Change::Put { attrs, .. } = &record.change {
-            let put = Write::of(now.table, name, (record, position), |_, it| !absent.has_some_of(it))?;
+            let put = Write::of(now.table, name, (record, position), absent, |_, _| true)?;
             let (writes, unsaved) = (Writes(put.into_iter().collect()), Unsaved::parse(attrs.meta.clone()));
             let hidden = writes.describe(key::checked_path(name)?, Group::Unsaved);
             found = hidden.map(|hidden| (Hidden { unsaved, is_held: true, ..hidden }, writes));

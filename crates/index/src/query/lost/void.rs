@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use plait_model::{OrderKey, Retained};
 
 use super::Groups;
-use super::copy::Write;
+use super::copy::{Survivors, Write};
 use crate::absent::Absent;
 use crate::dismissals::group_of;
 use crate::error::Result;
@@ -27,7 +27,7 @@ pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
     })?;
     let retained = Retained { floor: now.sight.view.cut.clone(), ..Retained::default() };
     let absent = Absent::declared(now.sight.lost);
-    let (mut judge, mut groups, mut listed) = (Judge::new(&retained, absent), Groups::new(), None);
+    let (mut judge, mut survivors) = (Judge::new(&retained, absent), Survivors::default());
     let mut void_writes = VoidWrites::new(now.table, now.sight, |position| now.sight.has(position));
     let mut cursor = Cursor::name(now.table, name)?;
     while let Some((row, value)) = cursor.row() {
@@ -45,21 +45,16 @@ pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
             let shows = applied.binary_search(&record.key).is_ok();
             if (is_archived || is_missed)
                 && !shows
-                && listed != Some(record.key)
+                && survivors.last != Some(record.key)
                 && !void_writes.is_late(&record)?
             {
-                let is_there = |bytes, block| {
-                    !absent.has_some_of(block) && (is_archived || judge.shows(&record.change, bytes, block))
-                };
-                if let Some(write) = Write::of(now.table, name, (&record, position), is_there)?
-                    && write.has_data
-                {
-                    listed = Some(record.key);
-                    groups.entry(group_of(&record)).or_default().0.push(write);
+                let counts = |bytes, block| is_archived || judge.shows(&record.change, bytes, block);
+                if let Some(write) = Write::of(now.table, name, (&record, position), absent, counts)? {
+                    survivors.add(group_of(&record), write);
                 }
             }
         }
         cursor.advance()?;
     }
-    Ok(groups)
+    Ok(survivors.into_groups())
 }
