@@ -6,12 +6,10 @@
 
 **Cause.** `Floor::is_readable` waits for a bar that the lost site had set. The health check ignored the bar.
 
-**Fix.** In part: `plait health` fails while the site's cut is below the bar (`floor.unreached` in the status), and says what ends that. The status lists the
-ranges, and `declare-lost` brings the reads back.
+**Fix.** `plait health` fails while the site's cut is below the bar (`floor.unreached` in the status). And if that holds at every site that is left once the oldest is retired, `retire` declares
+lost what they list of retired sites' lanes, with the proof and the snapshots of `declare-lost`. It does nothing while any site or node is silent.
 
-**Why reads still wait.** A new site must give no view until it has all that the others had shown. Nobody can tell which paths the missing records
-name, so any answer could be "not found" for an old file, a deleted file that is back, or a version that was replaced. That goes for a new file too, which a
-missing record could have deleted or outranked. Only the operator can say that those records will never come. `retire` could declare them lost by
-itself, but would then destroy data without being asked to.
+**A wrong guess.** This was first turned down, since `retire` would "destroy data without being asked to". But it asks just that: "Whatever only that site holds is lost". And the same site,
+in a cluster too young to have a bar, already served after the retirement. Serving below the bar without a declaration was the other option. Cuts, leases and renames all assume the bar, so that was not built.
 
-**Test.** `tests/faults/stalls/added_site_outlives_the_others.py`, which is expected to fail at its last check. `floor::new_sites::a_new_site_whose_source_is_destroyed_lists_what_it_lacks_of_the_prepared_floor` shows the status and the way out.
+**Test.** `tests/faults/stalls/added_site_outlives_the_others.py`. `floor::new_sites::a_new_site_whose_source_is_destroyed_lists_what_it_lacks_of_the_prepared_floor` shows the status.

@@ -1,4 +1,3 @@
-# xfail
 """Brisk is added to a cluster of one site, and is still filling when Arden is lost for good. The operator
 retires Arden, as the manual says. What never reached Brisk may be unavailable, but a job at Brisk must be
 able to read a new file that it writes there. And `plait health` must not pass while a job cannot, before the

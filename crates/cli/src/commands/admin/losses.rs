@@ -4,19 +4,24 @@
 //! view and can be taken back, so it needs no proof. Any other range vanishes from all views, and what waited for it shows.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use plait_model::ranges::LaneRanges;
 use plait_model::status::{HeldBack, Missing, Status};
 use plait_model::topology::{Lost, ZoneId};
-use plait_model::{LaneId, Ranges};
+use plait_model::{LaneId, Ranges, Topology};
 
 use super::cluster::Cluster;
 use super::last_views::Unnamed;
 use super::{Confirm, Place, last_views, proof};
 use crate::commands::status::held_back;
 use crate::show;
+
+/// How long a site has to list what it lacks, or to serve once that is given up.
+const LISTING: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct DeclareLost {
@@ -64,10 +69,7 @@ impl DeclareLost {
             false => self.prove(&mut cluster, zone, &statuses, &vanishing).await?,
         };
         let ends = vanishing != listed;
-        let (all_lost, ended) = match topology.zone_mut(zone) {
-            Some(placed) => (&mut placed.lost, &mut placed.ended),
-            None => (&mut topology.lost, &mut topology.ended),
-        };
+        let (all_lost, ended) = losses_of(&mut topology, zone);
         all_lost.extend(lost.iter().cloned());
         ended.retain(|&it| it != lane || !self.let_in);
         ended.extend(ends.then_some(lane));
@@ -161,6 +163,45 @@ impl DeclareLost {
              copy out what you need: `plait lost CONTAINER` lists it{containers}\n  \
              or show it all, though it can replace or delete flushed files: `plait admin declare-lost {dir} {lane} --let-in`"
         ))
+    }
+}
+
+fn losses_of(topology: &mut Topology, zone: ZoneId) -> (&mut Vec<Lost>, &mut BTreeSet<LaneId>) {
+    if !zone.is_placed() {
+        return (&mut topology.lost, &mut topology.ended);
+    }
+    let placed = topology.zone_mut(zone).expect("a site has answered for it");
+    (&mut placed.lost, &mut placed.ended)
+}
+
+/// After a retirement: if each site that is left was still filling, gives up what only retired sites had, so that they serve.
+pub async fn release_unfilled(cluster: &mut Cluster, id: ZoneId) -> Result<()> {
+    let mut deadline = Instant::now() + LISTING;
+    loop {
+        let zone = cluster.zone(id).await;
+        let statuses = zone.statuses().await?;
+        let is_silent = statuses.len() < zone.topology.live_sites().count().max(1);
+        if is_silent || !statuses.iter().all(|status| status.floor.unreached) {
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "`plait status` lists what it waits for");
+        let listed = statuses.iter().flat_map(|status| &status.missing);
+        let listed: LaneRanges = listed
+            .filter_map(|gap| Some((gap.lane.parse::<LaneId>().ok()?, gap.from..gap.to)))
+            .filter(|(lane, _)| zone.topology.is_retired(lane.author().site))
+            .filter(|(lane, range)| zone.topology.lost_at(*lane, range.start).is_none())
+            .collect();
+        if !listed.is_empty() {
+            let (lost, mut topology) = (proof::loss(&zone, listed, false).await?, cluster.written().clone());
+            let size = proof::size(&lost.iter().map(|it| (it.lane, it.range.clone())).collect());
+            let unnamed = last_views::keep(&zone, &lost, false).await?;
+            losses_of(&mut topology, id).0.extend(lost);
+            cluster.change(topology).await?;
+            show::line(format_args!("declared {size} lost, which never reached {}", zone.cluster.site_names(id)))?;
+            unnamed.name(&cluster.zone(id).await).await?;
+            deadline = Instant::now() + LISTING;
+        }
+        tokio::time::sleep(POLL).await;
     }
 }
 

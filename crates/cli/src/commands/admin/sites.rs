@@ -14,7 +14,7 @@ use plait_net::deploy::Deployment;
 
 use super::cluster::{self, Cluster};
 use super::zone::Zone;
-use super::{Confirm, proof};
+use super::{Confirm, losses, proof};
 use crate::interrupt::unless_interrupted;
 use crate::remote::ANY_CONTAINER;
 use crate::show;
@@ -163,8 +163,19 @@ pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
         let zones = cluster.zones(Some(name)).await;
         close_for_good(&mut cluster, &zones, name, open, closed).await.with_context(refusal)?;
     }
-    cluster.change(Topology { version: cluster.written().version, ..retired }).await?;
-    show::line(format_args!("{name} is retired"))
+    let before = cluster.written().clone();
+    let is_oldest = |&zone: &ZoneId| {
+        before.zone_topology(zone).live_sites().min_by_key(|it| it.id).is_some_and(|it| it.name == name)
+    };
+    cluster.change(Topology { version: before.version, ..retired }).await?;
+    show::line(format_args!("{name} is retired"))?;
+    for zone in [ZoneId::DEFAULT].into_iter().chain(before.zones().map(|(id, _)| id)).filter(is_oldest) {
+        if let Err(error) = losses::release_unfilled(&mut cluster, zone).await {
+            let sites = cluster.written().site_names(zone);
+            eprintln!("plait: {sites} may serve no reads until `plait admin declare-lost`: {error:#}");
+        }
+    }
+    Ok(())
 }
 
 /// Closes a site and proves that the others have all that it holds, or else opens it again. No time-out opens it, since
