@@ -70,7 +70,12 @@ def test_mistakes_are_refused_and_change_nothing(own):
     with own.spawn("brisk", "put", "-", "uploading/a") as upload:
         upload.stdin.write(data := noise(8 << 20))
         eventually(lambda: on_disk(own, "brisk", data[:32]))
-        assert b"under way" in place(own, "uploading", "arden", code=1).stderr
+        assert b"has been written" in place(own, "uploading", "arden", code=1).stderr
+        upload.kill()
+    own.down()
+    own.dev("up")
+    assert b"unfinished upload" in place(own, "uploading", "arden", code=1).stderr
+    assert paths(own.connect("arden", "uploading").list()) == []
     with own.connect("brisk", "unsaved") as session:
         with pytest.raises(ZeroDivisionError), session.writer("a") as unsaved:
             unsaved.write(b"kept")

@@ -34,6 +34,8 @@ const MOST_EDITS: usize = 16 << 10;
 const HINT_MEMORY: usize = 8 << 20;
 /// About the bytes of the entry for a deep directory that a batch does not name.
 const DEEP_HINT: usize = 64;
+/// The directory that an upload hints at. A hint makes nothing show.
+const UPLOAD: &str = "upload";
 
 /// A session's log, as its home node knows it.
 pub struct Log {
@@ -265,6 +267,9 @@ impl Author {
         let mark = self.changes.len();
         let records = self.encode(&container, seen, &mut op).inspect_err(|_| self.changes.truncate(mark))?;
         records.iter().for_each(|(path, ..)| self.hint(&container, path));
+        if staged.is_some() {
+            self.hint_at_upload(&container);
+        }
         if let Some(payload) = &op.payload {
             self.data.reserve(self.last_size.saturating_sub(self.data.len()));
             self.data.extend_from_slice(&payload.stored);
@@ -407,6 +412,17 @@ impl Author {
             self.hinted_bytes += key.len() + 32;
             self.hinted.insert(key.as_slice().into());
             self.hints.push((container.clone(), path.clone(), dir.len()));
+        }
+    }
+
+    /// An upload that is given up leaves no record. Any hint tells the index that its container has been written.
+    fn hint_at_upload(&mut self, container: &Container) {
+        // Under the root's key, so that a real directory of that name still gets its own hint.
+        let mut key = Vec::new();
+        hint_key(&mut key, container, b"");
+        if self.hinted.insert(key.as_slice().into()) {
+            self.hinted_bytes += key.len() + 32;
+            self.hints.push((container.clone(), Path::file(UPLOAD).expect("it is a name"), UPLOAD.len()));
         }
     }
 
