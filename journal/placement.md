@@ -44,7 +44,32 @@ node's own topology, and then leaked. Now a node also remembers every container 
 
 Batches had to gain one field: the log of each staged block. Without it, the blocks of a large put could not be told from a neighbour's.
 
-Two sites that are both restored, with old topology files, look exactly like two sites in a partition before the placement, which must flush to each other. No rule can separate those.
+## Two sites that are both restored
+
+They look like two sites that lost power before the change, and those must flush to each other. The first version called that unfixable. But a copy of a directory has other
+inodes, so most restores can be told from a power cut.
+
+| When does a site hold back all shipping? | Cost | Verdict |
+| --- | --- | --- |
+| After any restart, until it hears a site that kept running, or all | A power cut at two sites while the third is down needs an operator. A placed container waits for a site outside its list. | No |
+| After a restore that it notices | In clusters that place nothing, two restored sites beside a lost third no longer recover each other unaided, as they are promised to. | No |
+| The same, but only the lanes with writes to containers that were unwritten in the backup | A waiting site cannot ask its index which those are, and one held lane fails every flush. It also misses a site that was taken away. | No |
+| **After a restore that it notices, if it knows of any placement** | `vouch`, where a site is restored and every site that was not is down. A power cut costs nothing. | Chosen |
+
+The same wait ends the revoked reader at a container's only site. The node's greeting carries one more bit, so one restored site beside a sound one waits no longer than before.
+
+**What is left has no fix.** Take a backup of Arden and Corvel from before the cluster's first placement. In one run nothing is ever placed, Brisk is lost, and both are restored: a flush of a new
+container must reach Corvel. In the other, that container was placed at Arden and Brisk after the backup, and Brisk is cut off: it must not. Every file and message at those two sites is the same in both runs.
+The same holds for two rolled-back snapshots against two power cuts. Only a new file from the operator separates the runs, and the manual asks for one.
+
+## An upload that is given up
+
+It leaves blocks at every site, and no record. Searching all lanes for its container would take `place` as long as the data is large. Instead a lane's first staged block of each container adds
+a directory hint, which shows nothing and makes the index say "written". Uploads that a release before 0.12.0 took have none.
+
+## A forked topology
+
+A restarted site waited for the highest version that another site had named, even one that it refuses for lacking a placement. Sites that kept running went on beside that version, so now a restarted one does too, once it has seen and refused it.
 
 ## Placing races with a first write
 

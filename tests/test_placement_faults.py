@@ -130,6 +130,59 @@ def test_a_site_restored_to_before_it_was_taken_away_keeps_what_it_takes_for_pla
     eventually(lambda: not on_disk(cluster, "corvel", b"EARLIER"), "Corvel to delete its copies")
 
 
+def test_two_restored_sites_exchange_nothing_until_they_have_the_present_placement(cluster, corvel, tmp_path):
+    cluster.admin("place", "reduced", "--sites=arden,brisk,corvel")
+    cluster.admin("place", "alone", "--sites=arden")
+    cluster.run("arden", "put", "-", "alone/a", input=b"a")
+    run("credential", cluster.dir, "arden", "kim", "--read=alone")
+    with (
+        restored_afterwards(cluster, "arden", tmp_path / "arden"),
+        restored_afterwards(cluster, "corvel", tmp_path / "corvel"),
+    ):
+        place(cluster, "reduced")
+        place(cluster, "genomes")
+        cluster.admin("revoke", "kim")
+    cluster.kill(*cluster.nodes("brisk"))
+    cluster.dev("heal")
+    sessions = [cluster.connect("arden", it) for it in ("reduced", "genomes")]
+    for session in sessions:
+        session.put("SECRET", b"SECRET")
+        with pytest.raises(plait.FlushError):
+            session.flush(2)
+    cluster.run("arden.kim", "cat", "--timeout=2", "alone/a", code=1)
+    assert b"present placement" in cluster.run("arden", "health", code=1).stderr
+    (public := cluster.connect("arden", "open")).put("PUBLIC", b"")
+
+    start(cluster, *cluster.nodes("brisk"))
+    cluster.run("corvel", "wait", public.token())
+    sessions[0].flush(PATIENCE)
+    assert cluster.run("arden", "cat", "alone/a").stdout == b"a"
+    assert b"revoked" in cluster.run("arden.kim", "cat", "alone/a", code=1).stderr
+    corvel.check(b"PUBLIC", b"SECRET")
+
+    # Their disks are their own again, so a power cut costs no wait for Brisk.
+    for site in SITES:
+        cluster.run(site, "health", "--strict", f"--wait={PATIENCE}")
+    cluster.kill(*(node for site in SITES for node in cluster.nodes(site)))
+    start(cluster, *cluster.nodes("arden"), *cluster.nodes("corvel"))
+    cluster.run("arden", "put", "--flush", "-", "open/later")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no fix exists: see journal/placement.md")
+def test_two_sites_restored_to_before_the_first_placement_exchange_none_of_it(cluster, tmp_path):
+    with (
+        restored_afterwards(cluster, "arden", tmp_path / "arden"),
+        restored_afterwards(cluster, "corvel", tmp_path / "corvel"),
+    ):
+        place(cluster, "genomes")
+    cluster.kill(*cluster.nodes("brisk"))
+    cluster.dev("heal")
+    (session := cluster.connect("arden", "genomes")).put("SECRET", b"SECRET")
+    with contextlib.suppress(plait.FlushError):
+        session.flush(PATIENCE)
+    assert not on_disk(cluster, "corvel", b"SECRET")
+
+
 def test_a_site_that_a_killed_command_had_closed_keeps_its_copies_when_it_is_forced_away(cluster):
     place(cluster, "genomes")
     cluster.run("brisk", "put", "--flush", "-", "genomes/flushed")
@@ -170,6 +223,10 @@ def test_a_site_whose_topology_is_newer_and_lacks_the_placement_ships_none_of_it
     corvel.check(b"PUBLIC", b"SECRET")
     with pytest.raises(plait.FlushError):
         secret.flush(1)
+    cluster.kill(*cluster.nodes("brisk"), *cluster.nodes("corvel"))
+    start(cluster, *cluster.nodes("corvel"))
+    assert cluster.connect("corvel", "open").exists("PUBLIC")
+    start(cluster, *cluster.nodes("brisk"))
     assert b"lacks the placement" in cluster.admin("pull", code=1).stderr
     file = cluster.dir / "topology.toml"
     file.write_text(file.read_text().replace("version = 3\n", "version = 10\n"))

@@ -82,8 +82,8 @@ pub struct Node {
     cutter: Option<Cutter>,
     next_tick: Now,
     topologies: Topologies,
-    /// The topology in the last greeting.
-    greeted: TopologyStamp,
+    /// The topology in the last greeting, and whether that called it current.
+    greeted: (TopologyStamp, bool),
     unheard: Unheard,
 }
 
@@ -121,7 +121,7 @@ impl Node {
             cutter: None,
             next_tick: clocks.now,
             topologies: Topologies::default(),
-            greeted: (0, 0),
+            greeted: Default::default(),
             unheard: Unheard::new(&cx),
             cx,
         };

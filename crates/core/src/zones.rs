@@ -13,9 +13,21 @@ impl Node {
     /// What the owner must send on every connection before any of the next outputs, if that has changed.
     /// No node can then be asked for data, or told of a flush, by one that knows of more placements.
     pub fn new_greeting(&mut self) -> Option<Message> {
-        let is_new = std::mem::replace(&mut self.greeted, self.cx.topology_stamp()) != self.greeted;
+        let present = (self.cx.topology_stamp(), self.cx.has_current_topology());
+        let is_new = std::mem::replace(&mut self.greeted, present) != present;
         (is_new && self.cx.cluster_topology().placement != Placement::default())
             .then(|| self.cx.topology_message())
+    }
+
+    /// The owner has found that the disk comes from a backup. It says so before the first input.
+    pub fn note_restore(&mut self) {
+        self.cx.note_restore();
+    }
+
+    /// Whether the main zone's node has more than a backup's word for the topology and for the revocations.
+    pub fn is_informed(&self) -> bool {
+        let is_alone = self.cx.cluster_topology().live_sites().count() == 1;
+        self.cx.is_caught_up() || (!self.cx.is_restored() && (is_alone || self.guard.has_heard_abroad()))
     }
 
     /// What it last asked of the links, by the cluster's ids of the sites.

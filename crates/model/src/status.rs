@@ -107,6 +107,8 @@ pub enum Waiting {
     ForData {
         bytes: u64,
     },
+    /// Its disks are copies, and may lack a change of placement.
+    ForPlacement,
 }
 
 impl fmt::Display for Waiting {
@@ -116,6 +118,10 @@ impl fmt::Display for Waiting {
             Self::ForAnotherSite => f.write_str(
                 "to hear from another site that its disks are current (if you know that they are, run \
                  `plait admin vouch`)",
+            ),
+            Self::ForPlacement => f.write_str(
+                "to hear the present placement from a site that was not restored, or from all sites (if its nodes \
+                 have that, or the deployment directory does, run `plait admin vouch`)",
             ),
             Self::ForNodes => f.write_str("for more of the nodes that have its data"),
             Self::ForTopology { version } => write!(f, "for version {version} of the topology"),

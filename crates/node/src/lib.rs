@@ -39,7 +39,7 @@ use anyhow::{Context, anyhow};
 use futures::StreamExt;
 use plait_net::config::NodeConfig;
 use plait_net::tls;
-use plait_store::Options;
+use plait_store::{Options, original};
 use rustix::process::Signal;
 use signal_hook_tokio::Signals;
 
@@ -84,6 +84,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
         lookups: (lookups, lookup_threads()),
         audit: AuditLog::open(&config.audit, audit_limit, config.topology.node_name(config.id))?,
         store: options,
+        is_restored: original::is_copy(&config.data),
         halt,
     };
     let shared = process.start_main()?;

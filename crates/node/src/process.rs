@@ -8,7 +8,7 @@ use plait_core::Setup;
 use plait_model::topology::ZoneId;
 use plait_model::{NodeId, SiteId, Topology};
 use plait_net::config::NodeConfig;
-use plait_store::{Error, Options, Store};
+use plait_store::{Error, Options, Store, original};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -30,6 +30,8 @@ pub struct Process {
     pub lookups: (Handle, usize),
     pub audit: AuditLog,
     pub store: Options,
+    /// Its data directory was a copy when it started.
+    pub is_restored: bool,
     /// Gets the reason if a node cannot go on, which ends them all.
     pub halt: UnboundedSender<String>,
 }
@@ -74,6 +76,8 @@ impl Process {
         let (store, mut disk) = Store::open(dir, &upgrade::owner(config), options, report)?;
         if placed.is_some() {
             disk.policy.join(&config.identity.policy());
+        } else {
+            original::sync_if_copied(dir)?;
         }
         let index_dir = dir.join("index");
         let setup = Setup {

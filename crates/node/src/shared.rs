@@ -48,6 +48,8 @@ struct Core {
     /// When the timer task knows the node to be due.
     alarm: Now,
     stopped: bool,
+    /// It is the main node, has started from a backup, and is not [informed](Node::is_informed) yet.
+    is_restored: bool,
     /// The list that is traded with the inbox.
     items: Vec<Item>,
 }
@@ -112,8 +114,13 @@ impl Shared {
         let Process { config, router, threads, lookups: (lookups, lookup_threads), audit, halt, .. } =
             process;
         let (epoch, me, zone) = (Instant::now(), setup.me, placed.unwrap_or_default());
+        let mut node = Node::in_zone(placed, setup, clocks(epoch));
+        if process.is_restored {
+            node.note_restore();
+        }
         let core = Core {
-            node: Node::in_zone(placed, setup, clocks(epoch)),
+            node,
+            is_restored: process.is_restored && placed.is_none(),
             peers: Peers::new(router.clone(), zone, me.site),
             replicas: Replicas::new(index_dir),
             clients: FxHashMap::default(),
@@ -214,6 +221,10 @@ impl Shared {
 
     pub fn is_caught_up(&self) -> bool {
         self.core().node.published().is_some()
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.core().is_restored
     }
 
     pub fn link_demands(&self) -> Demands {
@@ -374,6 +385,10 @@ impl Shared {
         let (mut done, mut ends) = (Vec::new(), Vec::new());
         if let Some(greeting) = core.node.new_greeting() {
             core.peers.set_greeting(greeting);
+        }
+        if core.is_restored && core.node.is_informed() {
+            core.is_restored = false;
+            deferred_jobs.push(DeferredJob::InformZones);
         }
         for output in core.node.outputs() {
             match output {

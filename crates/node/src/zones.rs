@@ -18,7 +18,7 @@ use plait_protocol::wire::ZoneRoute;
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::client::{Hello, ZoneChoice};
 use plait_protocol::wire::peer::{Message, TopologyUpdate};
-use plait_store::Store;
+use plait_store::{Store, original};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -71,10 +71,13 @@ impl Zones {
 
     /// Gives each the main node's present topology and policy.
     pub fn inform(&self, main: &Shared) {
+        // First, since it speaks for the other two.
+        let is_current = !main.is_restored();
         let (topology, policy) = (main.router.topology.borrow().clone(), main.policy());
         let running = self.running.borrow().clone();
         for (node, _) in running.values().filter(|it| goes_on(&topology, it)) {
-            let topology_update = TopologyUpdate { topology: topology.clone(), ..TopologyUpdate::default() };
+            let topology_update =
+                TopologyUpdate { topology: topology.clone(), is_current, ..TopologyUpdate::default() };
             let news = [
                 Message::Topology(topology_update.into()),
                 Message::Access(Notice::Policy(policy.clone()).into()),
@@ -148,6 +151,11 @@ fn adjust(process: &Process, main: &Arc<Shared>) -> Result<(), plait_store::Erro
     let (zones, here, topology) = (&main.zones, main.me.site, main.router.topology.borrow().clone());
     if main.has_stopped() {
         return Ok(());
+    }
+    if !main.is_restored()
+        && let Err(error) = original::mark(&process.config.data, topology.version)
+    {
+        tracing::debug!(%error, "cannot mark the data directory as the original");
     }
     let running = zones.running.borrow().clone();
     for (key, (node, _)) in running.into_iter().filter(|(_, it)| !goes_on(&topology, it)) {

@@ -15,6 +15,7 @@ mod identity;
 mod lane;
 mod notes;
 mod options;
+pub mod original;
 mod pack;
 mod pool;
 mod precedence;

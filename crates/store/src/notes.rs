@@ -20,12 +20,12 @@ fn path_of(disk: &Disk, node: NodeId) -> PathBuf {
     disk.directory.path.join(format!("{PREFIX}{}", node.number))
 }
 
-fn id_of(note: &Path) -> io::Result<u64> {
+pub fn id_of(note: &Path) -> io::Result<u64> {
     let found = fs::metadata(note)?;
     Ok(path::hash("", &codec::encode(&(found.ino(), found.ctime(), found.ctime_nsec()))))
 }
 
-fn remove(note: &Path) -> io::Result<()> {
+pub fn remove(note: &Path) -> io::Result<()> {
     [note, &note.with_extension("id")].into_iter().try_for_each(|file| match fs::remove_file(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed,

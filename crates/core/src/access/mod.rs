@@ -109,6 +109,10 @@ impl Guard {
         self.holding.contains(&conn) || self.calls.is_congested(conn)
     }
 
+    pub fn has_heard_abroad(&self) -> bool {
+        self.gossip.has_heard_abroad
+    }
+
     pub fn may_read(&self, conn: ConnId) -> bool {
         self.clients.get(&conn).is_some_and(|client| client.check(Need::Read).is_ok())
     }

@@ -100,7 +100,9 @@ impl CatchUp {
     }
 
     fn holdup(&mut self, cx: &mut Context, quorum: &Quorum, cut: &Cut) -> Option<Waiting> {
-        if cx.other_sites().next().is_none() {
+        if cx.doubts_placement() {
+            return Some(Waiting::ForPlacement);
+        } else if cx.other_sites().next().is_none() {
             return self.holdup_alone(cx, quorum);
         }
         let incarnations = || quorum.voters.iter().map(|(&node, witness)| (node, witness.incarnation));
@@ -135,7 +137,7 @@ impl CatchUp {
         self.wanted = Cut::default();
         shown.clone().for_each(|(_, cut)| self.wanted.join(cut));
         let wanted = shown.map(|(_, cut)| &**cut).chain([&self.goal]);
-        if cx.topology().version < self.topology_version {
+        if !cx.has_seen_topology(self.topology_version) {
             Some(Waiting::ForTopology { version: self.topology_version })
         } else {
             let lacks = wanted.filter(|wanted| !has_reached(cx, cut, wanted)).map(|wanted| lead(wanted, cut));

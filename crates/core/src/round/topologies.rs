@@ -80,11 +80,16 @@ fn is_too_small(
 }
 
 /// A stale deployment directory can give this node a topology that lacks a placement, and that no other can replace.
-fn note_placed(cx: &mut Context, from: NodeId, TopologyUpdate { topology, setter, .. }: &TopologyUpdate) {
+fn note_placed(
+    cx: &mut Context,
+    from: NodeId,
+    TopologyUpdate { topology, setter, is_current, .. }: &TopologyUpdate,
+) {
     if cx.cluster_topology().member(from).is_some()
         && !setter.as_ref().is_some_and(|it| it.is_revoked(cx.policy()))
     {
         cx.hear_of_placement(topology);
+        cx.note_greeting(from, *is_current);
     }
 }
 
@@ -109,6 +114,7 @@ pub fn saved(cx: &mut Context, topology: &Topology) {
 impl Topologies {
     pub fn new(cx: &mut Context, has_data: bool) -> Self {
         cx.cluster_mut().heard_as_newcomer = (!has_data).then(|| [cx.me()].into());
+        cx.note_greeting(cx.me(), has_data);
         Self::default()
     }
 
@@ -119,8 +125,11 @@ impl Topologies {
             Message::Topology(topology_update) | Message::Introduction(topology_update)
                 if cx.zone().is_placed() =>
             {
-                if from == cx.me() && stamp(&topology_update.topology) > cx.topology_stamp() {
-                    cx.set_topology(topology_update.topology);
+                if from == cx.me() {
+                    cx.note_greeting(from, topology_update.is_current);
+                    if stamp(&topology_update.topology) > cx.topology_stamp() {
+                        cx.set_topology(topology_update.topology);
+                    }
                 }
             }
             // A node that is not listed yet may introduce itself. One that has been removed has no say.
@@ -149,6 +158,11 @@ impl Topologies {
         if theirs <= cx.topology_stamp() {
             return cx.share_topology(from, theirs);
         } else if let Err(reason) = check(cx, from, &topology_update, is_introduction) {
+            if cx.cluster_topology().member(from).is_some()
+                && cx.cluster_topology().check_kept_by(&topology_update.topology).is_err()
+            {
+                cx.cluster_mut().forked_version = theirs.0;
+            }
             if self.warning.due(cx.now(), WARN_EVERY) {
                 tracing::warn!(%from, version = theirs.0, "refused a topology: {reason}");
             }

@@ -30,6 +30,7 @@ use super::io::{Clocks, ConnId, Cpu, Output, Setup};
 use super::pace::{Meter, Pace, Pacer};
 use super::pledges::Floor;
 use super::pressure::Pressure;
+use super::restored::Provenance;
 use super::seals::Seals;
 use super::stages::Stages;
 use super::wan::Wan;
@@ -81,6 +82,9 @@ pub struct Cluster {
     pub is_parting: bool,
     /// The nodes that it has heard, while its disk has never caught up and no operator has confirmed its topology.
     pub heard_as_newcomer: Option<BTreeSet<NodeId>>,
+    pub(super) provenance: Provenance,
+    /// The last version that a member has offered, and that undoes something which is for good.
+    pub forked_version: u64,
     pub(super) last_older_site: SiteId,
     pub directory: Directory,
 }
@@ -145,6 +149,8 @@ impl Context {
             saved_topology: (0, 0),
             is_parting: false,
             heard_as_newcomer: None,
+            provenance: Provenance::File,
+            forked_version: 0,
             last_older_site: founders.fold(setup.me.site, SiteId::max),
             directory: Directory::new(setup.me.site),
         };
@@ -200,6 +206,11 @@ impl Context {
         }
     }
 
+    /// Whether the node has seen that version of the topology or a later one, even if it can never take it.
+    pub fn has_seen_topology(&self, version: u64) -> bool {
+        self.topology().version.max(self.cluster.forked_version) >= version
+    }
+
     pub fn send_topology(&mut self, to: NodeId) {
         self.send(to, self.topology_message());
     }
@@ -210,6 +221,7 @@ impl Context {
             setter: self.policy.setters.of(self.cluster.topology_stamp).cloned(),
             heard: self.cluster.heard_as_newcomer.clone(),
             disk_bytes: self.disk.space().total,
+            is_current: self.has_current_topology(),
         });
         // A small site catches up with itself, whether or not the cluster knows of it.
         let is_confirmed = self.is_caught_up() && self.cluster.zone != ZoneId::EMPTY;

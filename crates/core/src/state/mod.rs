@@ -24,6 +24,7 @@ pub mod pledges;
 mod pledging;
 pub mod pressure;
 pub mod refusal;
+mod restored;
 mod seals;
 pub mod sets;
 mod spares;

@@ -197,7 +197,10 @@ pub async fn release_unfilled(cluster: &mut Cluster, id: ZoneId) -> Result<()> {
             let unnamed = last_views::keep(&zone, &lost, false).await?;
             losses_of(&mut topology, id).0.extend(lost);
             cluster.change(topology).await?;
-            show::line(format_args!("declared {size} lost, which never reached {}", zone.cluster.site_names(id)))?;
+            show::line(format_args!(
+                "declared {size} lost, which never reached {}",
+                zone.cluster.site_names(id)
+            ))?;
             unnamed.name(&cluster.zone(id).await).await?;
             deadline = Instant::now() + LISTING;
         }

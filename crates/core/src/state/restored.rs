@@ -1,0 +1,57 @@
+//! A node whose disk is known to come from a backup.
+//!
+//! Its topology may lack a placement, or list a site that has been taken away. A second restored site would not
+//! correct it. So in a cluster that places containers, it stays cut off until it has the topology of a node that was
+//! not restored, or of every site.
+
+use std::collections::BTreeSet;
+
+use plait_model::topology::ZoneId;
+use plait_model::{NodeId, SiteId};
+
+use super::context::Context;
+
+/// What speaks for the node's topology.
+pub enum Provenance {
+    /// Only the file that it started with, on an empty disk.
+    File,
+    /// A backup, and the sites that have greeted it since.
+    Backup(BTreeSet<SiteId>),
+    /// Its own disk, or a node whose topology is current.
+    Current,
+}
+
+impl Context {
+    pub fn note_restore(&mut self) {
+        self.cluster.provenance = Provenance::Backup([self.cluster_site()].into());
+    }
+
+    /// The node has seen the topology of `from`.
+    pub fn note_greeting(&mut self, from: NodeId, is_current: bool) {
+        match &mut self.cluster.provenance {
+            provenance if is_current => *provenance = Provenance::Current,
+            Provenance::Backup(heard) if !self.cluster.zone.is_placed() => _ = heard.insert(from.site),
+            _ => {}
+        }
+    }
+
+    /// Whether it still has only the backup's word. One that has caught up has its neighbours', or an operator's.
+    pub fn is_restored(&self) -> bool {
+        let Provenance::Backup(heard) = &self.cluster.provenance else { return false };
+        !self.is_caught_up() && self.cluster.whole.live_sites().any(|site| !heard.contains(&site.id))
+    }
+
+    /// While it does, it gives no views, and sends other sites only topologies and the policy.
+    pub fn doubts_placement(&self) -> bool {
+        !self.cluster.whole.placement.zones.is_empty() && self.is_restored()
+    }
+
+    /// Whether a restored node may take this one's topology for the present one.
+    pub fn has_current_topology(&self) -> bool {
+        match self.cluster.zone {
+            zone if zone.is_placed() => false,
+            ZoneId::DEFAULT if self.is_caught_up() => true,
+            _ => matches!(self.cluster.provenance, Provenance::Current),
+        }
+    }
+}
