@@ -156,6 +156,36 @@ def test_a_link_has_the_append_that_it_races(cluster, container, mount, arden, a
     assert set(stored(arden, [mine, other], sum(names, ()))) == {b"old new"}
 
 
+def test_an_append_that_races_the_rename_of_another_name_reaches_all_names_or_none(
+    cluster, container, mount, arden, tmp_path
+):
+    def append(file, delay):
+        time.sleep(delay)
+        try:
+            with file:
+                file.write(b" new")
+        except OSError as error:
+            assert error.errno == errno.ESTALE
+            return {b"old", b"old new"}
+        return {b"old new"}
+
+    other = mount()
+    with (
+        mounted(cluster, "arden", container, tmp_path / "mine", code=mock.ANY) as mine,
+        ThreadPoolExecutor() as pool,
+    ):
+        for number in range(200):
+            a, b, c = (f"{name}{number}" for name in "abc")
+            (mine / a).write_text("old")
+            os.link(mine / a, mine / b)
+            appending = pool.submit(append, (mine / a).open("ab"), number % 20 / 2500)
+            os.rename(other / b, other / c)
+            allowed = appending.result()
+            arden.wait_for(arden.site_token(), PATIENCE)
+            kept, renamed = arden.get_many([a, c])
+            assert kept == renamed and kept in allowed, number
+
+
 @pytest.mark.parametrize("then", ["touch b", "rm a", "echo other > c; mv c a"])
 def test_a_link_catches_up_with_a_writer_that_could_not_know_of_it(
     cluster, container, mount, arden, tmp_path, then

@@ -57,6 +57,8 @@ pub struct Inode {
     /// The names that someone else has taken from it while it had unconfirmed writes, if it has had linked names. Each is with
     /// where it began. A renamed one lives on, and gets no more of its writes.
     pub taken: Vec<(Path, OrderKey)>,
+    /// The names that it lost all at once, until they are caught up with each other.
+    pub parted: Vec<Stat>,
     /// The name that a linked name has stood in for, until the file changes. Its version may be of that name.
     former: Option<Stat>,
     pub link: Link,
@@ -81,6 +83,7 @@ impl Inode {
             linked_at: None,
             unlinked: 0,
             taken: Vec::new(),
+            parted: Vec::new(),
             former: None,
             link: Link::Named,
             is_new: false,

@@ -269,7 +269,8 @@ impl Inodes {
 
     /// Makes each of the inode's names a file of its own.
     pub fn detach_all(&mut self, ino: u64) {
-        let Some(inode) = self.by_number.get(&ino).filter(|inode| inode.is_named()) else { return };
+        let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) else { return };
+        inode.parted = inode.names().cloned().collect();
         let names: Vec<_> =
             inode.linked_names.iter().chain([&inode.stat]).map(|it| it.path.clone()).collect();
         names.iter().for_each(|name| self.detach(name, |_| Link::Stale));

@@ -119,27 +119,53 @@ impl Volume {
                 return Ok(Vec::new());
             }
             asked.extend(self.linked_names_of(ino)?);
-            asked.extend(node.stat.ties.names().iter().chain([&node.stat.path]).cloned());
-            asked.extend(names.iter().map(|name| name.path.clone()));
-            asked.sort_unstable();
-            asked.dedup();
-            try_join_all(asked.iter().map(|name| self.catch_up(name, async {})).collect::<Vec<_>>()).await?;
-            self.await_writes_to(&asked).await;
-            let view = self.session.view().await.map_err(errno)?;
-            names = view.hard_links(&node.stat.path, &asked).await.map_err(errno)?;
-            if !names.first().is_some_and(|own| is_still_linked(&node.stat, own)) {
-                self.state.lock().cache.doubt(&node.stat.path);
-                names.clear();
-            } else if names.iter().all(|name| asked.binary_search(&name.path).is_ok()) {
-                let changed = self.session.level(&view, &mut names).await.map_err(errno)?;
-                changed.iter().for_each(|name| self.state.lock().cache.doubt(name));
-                try_join_all(changed.iter().map(|name| self.announce(name)).collect::<Vec<_>>()).await?;
-                if changed.is_empty() {
+            if self.try_to_level(&node.stat, &mut asked, &mut names).await? {
+                break;
+            }
+        }
+        Ok(names)
+    }
+
+    /// Likewise for an inode that has just lost all its names. Its last writes may have reached only some of them.
+    pub(in crate::volume) async fn level_parted_names(&self, ino: u64) -> Result<()> {
+        let parted = self.state.lock().inodes.get(ino)?.parted.clone();
+        let (mut names, mut asked) = (Vec::new(), parted.iter().map(|name| name.path.clone()).collect());
+        'names: for own in &parted {
+            for _ in 0..ATTEMPTS {
+                if self.try_to_level(own, &mut asked, &mut names).await? {
+                    break 'names;
+                } else if names.is_empty() {
                     break;
                 }
             }
         }
-        Ok(names)
+        if !parted.is_empty() {
+            self.state.lock().inodes.get(ino)?.parted.clear();
+        }
+        Ok(())
+    }
+
+    /// Makes `names` those of the file `own`, or none if that has left its path. True if they needed no catching up, and
+    /// all were among those `asked` about, to which it adds.
+    async fn try_to_level(&self, own: &Stat, asked: &mut Vec<Path>, names: &mut Vec<Stat>) -> Result<bool> {
+        asked.extend(own.ties.names().iter().chain([&own.path]).cloned());
+        asked.extend(names.iter().map(|name| name.path.clone()));
+        asked.sort_unstable();
+        asked.dedup();
+        try_join_all(asked.iter().map(|name| self.catch_up(name, async {})).collect::<Vec<_>>()).await?;
+        self.await_writes_to(asked).await;
+        let view = self.session.view().await.map_err(errno)?;
+        *names = view.hard_links(&own.path, asked).await.map_err(errno)?;
+        if !names.first().is_some_and(|now| is_still_linked(own, now)) {
+            self.state.lock().cache.doubt(&own.path);
+            names.clear();
+        } else if names.iter().all(|name| asked.binary_search(&name.path).is_ok()) {
+            let changed = self.session.level(&view, names).await.map_err(errno)?;
+            changed.iter().for_each(|name| self.state.lock().cache.doubt(name));
+            try_join_all(changed.iter().map(|name| self.announce(name)).collect::<Vec<_>>()).await?;
+            return Ok(changed.is_empty());
+        }
+        Ok(false)
     }
 
     async fn await_writes_to(&self, names: &[Path]) {

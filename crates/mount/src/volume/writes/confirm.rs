@@ -40,6 +40,7 @@ impl Volume {
         if is_parted {
             self.state.lock().inodes.detach_all(ino);
         }
+        self.level_parted_names(ino).await?;
         let has_ended =
             |inode: &mut Inode| matches!(inode.link, Link::Stale) && inode.writes.refused().is_none();
         if !self.state.lock().inodes.get(ino).map(has_ended)?
