@@ -151,6 +151,8 @@ pub struct Author {
     index_bytes: usize,
     chunks: Vec<OpenChunk>,
     chunk_of: FxHashMap<LogId, usize>,
+    /// What each log depends on and the node's cut lacks, until the node has caught up.
+    ahead: FxHashMap<LogId, Deps>,
     hints: Vec<(Container, Path, usize)>,
     /// Container, NUL, directory.
     hinted: FxHashSet<Box<[u8]>>,
@@ -183,6 +185,7 @@ impl Author {
             end: 0,
             sealed: 0,
             last_log: 0,
+            ahead: FxHashMap::default(),
             data: vec![0; HEADER],
             changes: Vec::new(),
             index_bytes: 0,
@@ -263,7 +266,7 @@ impl Author {
         let is_unshown =
             |it: &Position| it.lane.author().site != cx.me().site && !cx.cuts().known.contains(*it);
         log.reads_early |= op.deps.positions.iter().any(is_unshown);
-        let seen = (!log.reads_early).then_some(&cx.floor().seen);
+        let seen = (!log.reads_early && !self.is_ahead(cx, log, &op.deps)).then_some(&cx.floor().seen);
         let mark = self.changes.len();
         let records = self.encode(&container, seen, &mut op).inspect_err(|_| self.changes.truncate(mark))?;
         records.iter().for_each(|(path, ..)| self.hint(&container, path));
@@ -340,6 +343,19 @@ impl Author {
             cx.wake_at(at);
         }
         Ok(block)
+    }
+
+    /// Whether the session may have seen more than the site now shows, as one that has outlived a restore has.
+    fn is_ahead(&mut self, cx: &Context, log: &Log, deps: &Deps) -> bool {
+        if cx.is_caught_up() {
+            self.ahead.clear();
+            return false;
+        }
+        let mut ahead = self.ahead.remove(&log.id).unwrap_or_default();
+        log.opening.iter().chain([deps]).for_each(|deps| ahead.merge(deps.clone()));
+        let is_ahead = !cx.cuts().known.satisfies(&ahead);
+        self.ahead.extend(is_ahead.then_some((log.id, ahead)));
+        is_ahead
     }
 
     fn encode(

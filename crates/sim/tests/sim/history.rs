@@ -118,3 +118,24 @@ fn a_write_at_a_restored_site_has_no_conflict_with_what_that_site_had_shown() {
         assert_eq!(open(sim, HOME).await.session.latest().conflicts().await.unwrap().len(), 0);
     });
 }
+
+/// With two nodes down, the site takes the session's write though it lacks the one before.
+#[test]
+fn a_session_that_outlives_a_restore_has_no_conflict_with_what_it_had_read() {
+    case(&[Shape { history: LONG.history, ..Shape::of(5) }; 2], async |sim| {
+        let (mut disks, client) = (back_up(sim, 1), open(&sim.with_timeout(AGES * 5), ABROAD).await);
+        publish(sim, HOME, "f", "earlier").await;
+        sees(sim, &client, "f", "earlier").await;
+        client.put("g", "names that cause").await.unwrap();
+        client.flush(SOON).await.unwrap();
+        sim.sleep(SOON).await;
+        let apart = sim.world().isolate(ABROAD.site);
+        disks.drain(3..).for_each(|(node, _)| sim.world().end_process(node, plait_sim::Crash::Kill));
+        restore(sim, disks);
+        client.put("f", "later").await.unwrap();
+        sim.world().heal(apart);
+        sim.settle().await;
+        assert_eq!(read(sim, HOME, "f").await.unwrap(), "later");
+        assert_eq!(open(sim, HOME).await.session.latest().conflicts().await.unwrap().len(), 0);
+    });
+}
