@@ -11,3 +11,5 @@ it fails after 2.5 s and says what an operator can do. That also covers a held-b
 **Test.** `the_copy_of_a_void_write_says_whether_its_bytes_are_out_of_reach_or_gone`.
 
 Seed 11000984 was the same case. The oracle excused such a copy for a while, but that also hid the entry's surviving writes, so the excuse was taken out.
+
+The copy now goes past bytes that no site has, piece by piece, and then fails with their ranges. The oracle asks for exactly the surviving bytes, and for that error if any others are absent.

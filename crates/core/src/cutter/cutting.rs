@@ -173,8 +173,11 @@ impl Cutter {
     /// Ends a round whose cut a majority has stored. While the site waits, the tickets stay for a later one.
     pub(super) fn publish(&mut self, cx: &mut Context) {
         if self.catch_up.waiting.is_some() {
+            self.superseded.note_waiting(cx.now());
             self.phase = Phase::Idle;
             return;
+        } else if !self.round_limiter.is_brief {
+            self.superseded.note_published(cx.now(), &self.late);
         }
         self.published = self.proposed.clone();
         self.flushes.confirm(cx);

@@ -146,6 +146,12 @@ impl Late {
         }
     }
 
+    /// Those that wait, and may yet be taken without an operator.
+    pub fn undecided(&self) -> impl Iterator<Item = Position> {
+        let is_hopeless = |it: &Position| self.hopeless.contains_key(&(it.lane, it.log));
+        self.waiting.difference(&self.given_up).copied().filter(move |it| !is_hopeless(it))
+    }
+
     /// Whether the need's chunks are not acknowledged, and stay held back unless their lane brings more.
     pub fn is_given_up(&self, lane: LaneId, log: LogId, need: &Need) -> bool {
         need.kind == NeedKind::Unfinished || self.is_dropped(lane, log, need)

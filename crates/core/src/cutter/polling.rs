@@ -67,6 +67,7 @@ impl Cutter {
             remote_cut: self.remote_cut.clone(),
             revision: self.surveyor.revision().map_or(0, |revision| revision.id),
             awaits_sweeps: self.checks.are_awaited(cx.now()),
+            is_recovering: self.superseded.is_recovering(),
             metadata_only: self.metadata_only,
         };
         self.wanted |= poll.busy;

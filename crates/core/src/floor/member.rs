@@ -46,7 +46,11 @@ impl Member {
     /// Takes a poll of the cutter that the node follows. Another cutter's revisions say nothing of its cuts.
     pub fn polled(&mut self, cx: &mut Context, route: Route, poll: &Poll) {
         let is_caught_up = cx.is_caught_up();
+        let has = |name| cx.cuts().published.as_ref().is_some_and(|(_, cut)| cut.covers_name(name));
+        let is_recovering =
+            poll.is_recovering || (cx.floor().is_recovering && !poll.published.is_some_and(has));
         let floor = cx.floor_mut();
+        floor.is_recovering = is_recovering;
         if std::mem::replace(&mut self.term, poll.round.term) != poll.round.term {
             (floor.latest, floor.revision) = (None, None);
             floor.saving.iter_mut().for_each(|(_, revision)| *revision = None);

@@ -34,6 +34,8 @@ pub struct Floor {
     pub is_recent: bool,
     /// A flush or a log waits for the site's holders to sweep.
     pub is_awaited: bool,
+    /// So do views.
+    pub is_recovering: bool,
     /// The floor waits for the records up to here, even at a site that has no room for their data.
     pub awaited_ends: Arc<Cut>,
     pub saving: VecDeque<(JobId, Option<Arc<Revision>>)>,
@@ -82,6 +84,7 @@ impl Floor {
             is_current: false,
             is_recent: false,
             is_awaited: false,
+            is_recovering: false,
             awaited_ends: Arc::default(),
             saving: VecDeque::new(),
             cutters: BTreeMap::new(),
@@ -118,7 +121,7 @@ impl Floor {
 
     /// False while the site's cut is below the prepared floor, as that of a new or emptied site is until it catches up.
     pub fn is_readable(&self) -> bool {
-        self.readable
+        self.readable && !self.is_recovering
     }
 
     pub fn note_published(&mut self, published: Option<&Arc<Cut>>) {

@@ -141,6 +141,8 @@ pub struct Poll {
     pub revision: u64,
     /// A flush or a log waits for the holders to sweep.
     pub awaits_sweeps: bool,
+    /// The published cut may lack a record that a superseded one had, until those sweeps. Nodes give no views meanwhile.
+    pub is_recovering: bool,
     /// The site may lack bytes that its records name, so its own flushes need its cutter's word too.
     pub metadata_only: bool,
 }

@@ -416,8 +416,8 @@ impl Reads {
         cx.review_readability(voter.recent_until(cx));
         self.end_expired(cx);
         self.renew_fast_path(cx, voter);
-        let state =
-            (cx.cuts().published.as_ref().map(|&(name, _)| name), voter.served(), cx.early_demand().revision);
+        let published = cx.cuts().published.as_ref().filter(|_| !cx.floor().is_recovering);
+        let state = (published.map(|&(name, _)| name), voter.served(), cx.early_demand().revision);
         if std::mem::replace(&mut self.tried, state) != state {
             self.turn_due = true;
             for reading in std::mem::take(&mut self.parked).into_values() {

@@ -124,3 +124,32 @@ fn a_vouched_cut_outlasts_a_disk_from_before_the_restore() {
         });
     }
 }
+
+/// The disk that was not restored has the later floor, so the cut with the rename counts as superseded.
+#[test]
+fn a_published_rename_shows_at_once_when_the_disk_that_was_not_restored_returns() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, HOME, "f", "bytes").await;
+        let mut disks = back_up(sim, 0);
+        let (newer, _) = disks.pop().unwrap();
+        publish(sim, newer, "other", "bytes").await;
+        delete(sim, newer, "other").await;
+        floor_passes(sim, HOME).await;
+        sim.sleep(AGES).await;
+        let apart = sim.world().isolate(HOME.site);
+        sim.world().end_process(newer, Crash::Kill);
+        restore(sim, disks);
+        sim.sleep(SOON).await;
+        assert!(sim.vouch(HOME.site).await);
+        let client = open(sim, HOME).await;
+        client.rename("f", "g").await.unwrap();
+        client.session.close().await.unwrap();
+        sim.sleep(SOON).await;
+        sim.world().end_process(node(0, 1), Crash::Kill);
+        cut_power(sim, &[HOME, newer]);
+        let unshipped = stop_shipping(sim, |_| true);
+        sim.world().heal(apart);
+        assert_eq!(read(sim, HOME, "g").await.as_deref(), Some("bytes"));
+        sim.world().heal([unshipped]);
+    });
+}

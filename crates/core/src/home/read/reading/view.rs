@@ -61,6 +61,7 @@ impl Reading {
             return true;
         }
         self.ticket.is_none_or(|ticket| voter.is_served(ticket))
+            && !cx.floor().is_recovering
             && (cx.floor().is_readable() || matches!(self.read, Read::Nothing))
             && cx.cuts().published.as_ref().is_some_and(|(name, cut)| {
                 (self.quiet_at != Some(*name) || cx.now() >= self.quiet_until)
