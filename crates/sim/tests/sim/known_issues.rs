@@ -4,6 +4,7 @@ use plait_client::{LockKey, LockKind, Path, Span};
 use plait_model::SiteId;
 use plait_protocol::wire::locks::LEASE;
 use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::round::ToCutter;
 use plait_sim::{Crash, node, users};
 
 use crate::access::revocation;
@@ -60,5 +61,42 @@ fn bytes_that_a_withheld_record_names_are_freed() {
         frees(sim, HERE.0, 1).await;
         sim.sleep(AGES * 10).await;
         assert!(freed(sim, HERE.0).await >= 4 * SIZE as u64, "bytes that no file has are kept");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the time-outs add up")]
+fn renames_to_one_name_time_out_together() {
+    unsettled_case(&[THREE], async |sim| {
+        let (client, names) = (open(sim, HOME).await, ["a", "b", "c", "d"]);
+        put_all(&client, &names).await;
+        let nodes = sim.world().nodes();
+        nodes.into_iter().for_each(|node| sim.world().set_paused(node, true));
+        let began = sim.now();
+        let fails_after = async |name| {
+            assert!(client.session.rename(name, "head").await.is_err());
+            sim.now() - began
+        };
+        let mut waits = futures::future::join_all(names.map(fails_after)).await;
+        waits.sort();
+        assert!(waits[3] < waits[0] * 3 / 2, "the time-outs add up: {waits:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the directory grows with each restart")]
+fn finished_lanes_leave_the_directory() {
+    unsettled_case(&[BRIEF], async |sim| {
+        sim.world().age(100);
+        sim.sleep(AGES).await;
+        sim.world().lose(|_, _, message| {
+            if let Message::ToCutter(ToCutter::Report(report)) = message {
+                let lanes = report.node_report.as_ref().map_or(0, |it| it.holdings.len());
+                assert!(lanes < 50, "the directory grows with each restart: a node lists {lanes} lanes");
+            }
+            false
+        });
+        restart_site(sim, HERE);
+        sim.sleep(SOON).await;
     });
 }
