@@ -13,7 +13,7 @@ With the old rules, writes there timed out. The least possible is about 0.6 s to
 
 ## What was wrong, and what each change gained
 
-The longest time in seconds from a write until all sites had published it, for one seed. Each row leaves one change out. Without a fault it is 0.38.
+The longest time in seconds from a write until all sites had published it, for one seed. `ccf61214` has a switch for each change, and each row leaves one out. Without a fault it is 0.38.
 
 | Left out | One starved machine | And its two keepers | Two neighbours | A neighbour dies 5 s later |
 | --- | --- | --- | --- | --- |
@@ -30,6 +30,18 @@ The longest time in seconds from a write until all sites had published it, for o
 
 One more was found by reading. Only the writers of the shared lane were sent away. But a node that ships little puts its busiest writers in the bulk lane, so those stayed for good.
 Now only writers of large files stay, and those over 32 MiB a second. `a_busy_writer_of_small_files_leaves_it_too` fails without that.
+
+## On separate machines
+
+One set of 102 busy machines ran that commit at 3,000 writes a second each, once with the changes and once without. The hosts took more during the second run, so it proves no gain.
+
+| | s | Acknowledgement p99, ms | Visibility p99, worst, ms | Stolen at the worst machine |
+| --- | --: | --- | --- | --- |
+| With | 60 | 49 | 532, 1,573 | 1.8 |
+| Without | 40 | 70 | 598, 1,335 | 2.5 |
+
+At 2,100 a second, killing a node of each site left gaps of 0.29 s in acknowledgements and 1.21 s in visibility. Pausing one left 0.54 and 1.02 s.
+The longest gap in acknowledgements, 0.82 s, came in the third second and without a fault.
 
 ## What failed
 
