@@ -43,6 +43,9 @@ One set of 102 busy machines ran that commit at 3,000 writes a second each, once
 At 2,100 a second, killing a node of each site left gaps of 0.29 s in acknowledgements and 1.21 s in visibility. Pausing one left 0.54 and 1.02 s.
 The longest gap in acknowledgements, 0.82 s, came in the third second and without a fault.
 
+On 15 calmer machines, three pairs of 25 s ran in turn. Acknowledgement p99 was 28, 29 and 23 ms with the changes, and 33, 25 and 24 without. Visibility p99 was 0.37 to 0.42 s in all.
+The cutters moved copies 40 times with them and 22 without, for a reason that is not known. One run on another set had a visibility p99 of 1.3 s, which was not traced.
+
 ## What failed
 
 - Emptying every node that both lags and is slow changed no figure, and was removed.
