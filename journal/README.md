@@ -5,6 +5,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 
 - [A backlog is paced by the queues that it causes](catching-up.md)
 - [A change of name shares a lock on each directory above it](changes-of-name.md)
+- [A commit by rename costs packets](packets-of-a-commit.md)
 - [A commit by rename in a pipeline](pipelined-commits.md)
 - [A crowd at one path takes turns](crowds.md)
 - [A directory's mtime is derived when it is read](directory-times.md)

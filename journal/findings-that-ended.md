@@ -72,3 +72,7 @@ In seed 8100758 the copy of one timed out, and [now says why it fails](bugs/stal
 A follower was told to start over needlessly. [Only a change to what it was shown does that now](bugs/views/a_follower_goes_on_when_a_late_delete_ends_a_truncation_that_took_nothing.md).
 
 The order of reads leaned on a margin of 0.5 s, mounts that raced for a name stalled for a second, and a new site waited 2 s for read leases. [A name is now dropped on proof](dropping-names.md).
+
+An append that raced a link and a rename failed, and yet reached some of the names. [It now reaches all or none](bugs/renames/an_append_that_races_the_rename_of_another_name_reaches_all_names_or_none.md).
+
+Two renames of one file could both succeed if one was held up for over 10 s. [That one has failed since 0.11.0](bugs/renames/a_rename_that_is_held_up_past_its_claim_succeeds_only_if_nobody_came_between.md).

@@ -11,14 +11,12 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Answers
 
-- When a link, a rename and an append race, the append failed with `ESTALE` and yet reached some of the names, in about 1% of tries. The next write mends that.
 - A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python's appender gets no answer from the panel for 2 s.
 - A directory's rename raised `ExpiredError` though it took effect, once, when most of its site lost power. It was not reproduced. By reading it was a resent rename, and that path now looks again.
 - While an emptied node sought a lost range, the status once left it out of `missing` for about 5 s. It did not say "caught up" meanwhile. The simulation did not show it for a site's own lane, for a retired site's,
   or for lost bytes alone. `a_lost_range_stays_listed_while_an_emptied_node_seeks_it` keeps the second.
 - After `--let-in`, a full site that had early views of a lost rename lists the freed bytes of its late file as missing. It is never "caught up", and `declare-lost` cannot give them up. No file is affected.
   `no_early_view_shows_such_a_file_once_its_bytes_can_be_freed` shows it if it is made to settle.
-  Both renames of one file then succeed. Runs showed that only while [the check was left out](trips.md#not-done). The panels of names could wait for such a write as those of files do, but nobody would then get the name while both are silent.
 
 ## Progress
 

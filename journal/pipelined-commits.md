@@ -68,6 +68,8 @@ is nearly as busy. I have not separated the rest. The suspects:
 - The stat includes the session's unpublished writes. So it feeds both replicas of two shards at once, in many tiny parts. A session that knew none of those writes to touch its two names could do without.
 - A tenth of the writers wait for a get before each create, and fall behind once that takes over 10 ms. That may be the whole p99.
 
+[A later attempt](packets-of-a-commit.md) removed the second suspect and most packets, and gained 7%.
+
 ## Not built
 
 | Idea | Why not |
