@@ -346,3 +346,17 @@ def test_a_site_whose_disks_are_too_small_cannot_join_by_starting(new_cluster):
     cluster.run("arden", "health", f"--wait={PATIENCE}")
     assert b"dun has room for" in cluster.admin("apply", code=1).stderr
     assert cluster.status("arden")["topology_version"] == 1
+
+
+def test_the_copies_of_a_node_that_was_down_when_its_site_was_taken_away_are_reported(new_cluster):
+    cluster = new_cluster("--sites=arden,brisk", "--nodes=3", "--rtt=10")
+    place(cluster, "genomes", "arden,brisk")
+    cluster.run("arden", "put", "--flush", "-", "genomes/a")
+    cluster.run("brisk", "health", "--strict", f"--wait={PATIENCE}")
+    cluster.kill("brisk-2")
+    place(cluster, "genomes", "arden")
+    cluster.dev("start", "brisk-2")
+    eventually(lambda: b"old copies of: genomes" in cluster.run("brisk", "health", code=None).stdout)
+    eventually(lambda: b"OLD COPIES" in cluster.run("brisk", "status").stdout)
+    place(cluster, "genomes", "arden", "--delete-old-copies=brisk", "--yes")
+    cluster.run("brisk", "health", "--strict", f"--wait={PATIENCE}")

@@ -44,9 +44,7 @@ impl Session {
             let misplaced = tokio::time::timeout(PATIENCE, self.misplaced(&status.placed)).await;
             status.misplaced = misplaced.into_iter().flatten().flatten().collect();
         }
-        for placed in status.placed.iter_mut().filter(|it| it.has_old_copies) {
-            placed.has_old_copies = self.has_old_copies(placed).await;
-        }
+        self.find_old_copies(&mut status).await;
         for (at, zone) in zones.into_iter().enumerate() {
             status.caught_up &= zone.is_some() || !status.placed[at].is_here;
             status.placed[at].status.clone_from(&zone);

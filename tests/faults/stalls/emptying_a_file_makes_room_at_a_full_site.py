@@ -1,4 +1,3 @@
-# xfail sometimes
 """A log fills its site, and its writer gets ENOSPC. The user empties it in the mount, in each usual way. One must work, and make
 room. In the control the user removes it."""
 

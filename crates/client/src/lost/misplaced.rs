@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use plait_model::access::ANY_CONTAINER;
 use plait_model::lost::{Form, Group, Id};
-use plait_model::status::Placed;
+use plait_model::status::{Placed, Status};
 use plait_model::topology::{MembershipState, ZoneId};
 use plait_model::{Kind, LaneId, Time};
 use plait_protocol::wire::client::ZoneChoice;
@@ -15,6 +15,7 @@ use plait_protocol::wire::client::ZoneChoice;
 use super::{LostWrite, LostWrites};
 use crate::{ClientConfig, Options, Reader, Result, Session, Stat};
 
+const REFUSES_IN: Duration = Duration::from_secs(3);
 const WHY: &str =
     "a node with an old disk took it before it knew of the container's placement; only this site has it";
 
@@ -90,11 +91,22 @@ async fn left_at(config: &ClientConfig, container: &str) -> Result<Time> {
 }
 
 impl Session {
-    pub(crate) async fn has_old_copies(&self, placed: &Placed) -> bool {
+    /// Clears [`Placed::has_old_copies`] where no running node has any. It asks each, since one that was down keeps its own.
+    pub async fn find_old_copies(&self, status: &mut Status) {
+        for placed in status.placed.iter_mut().filter(|it| it.has_old_copies) {
+            let running = status.nodes.iter().filter(|node| node.up);
+            let asks = Vec::from_iter(running.map(|node| self.has_old_copies(placed, &node.address)));
+            placed.has_old_copies = futures::future::join_all(asks).await.contains(&true);
+        }
+    }
+
+    async fn has_old_copies(&self, placed: &Placed, address: &str) -> bool {
         let Some((config, container)) = self.0.config.get().zip(placed.containers.first()) else {
             return false;
         };
-        !matches!(Self::open_if_here(config, ZoneChoice::Left, container, self.0.timeout).await, Ok(None))
+        let config = ClientConfig { nodes: vec![address.into()], ..ClientConfig::clone(config) };
+        // A node without any says so at once. One that has them alone may not answer.
+        !matches!(Self::open_if_here(&config, ZoneChoice::Left, container, REFUSES_IN).await, Ok(None))
     }
 
     /// Those of the placed containers that have such files.

@@ -131,7 +131,8 @@ impl Health {
     async fn ask(&self, config: &ClientConfig, past: Past) -> Result<(Status, Topology, bool), Error> {
         let options = Options { timeout: self.timeout, past, ..Options::default() };
         let session = Session::connect_with(config, ANY_CONTAINER, options).await?;
-        let (status, topology) = futures::try_join!(session.status(), session.topology())?;
+        let (mut status, topology) = futures::try_join!(session.status(), session.topology())?;
+        session.find_old_copies(&mut status).await;
         let is_stuck = status.publishing
             && !status.hiding.is_empty()
             && matches!(timeout(REFUSES_IN, session.await_site()).await, Ok(Err(Error::Unavailable(_))));
@@ -145,6 +146,8 @@ impl Health {
         };
         let kind = if is_stuck { &mut findings.failures } else { &mut findings.warnings };
         kind.extend(hidden_writes(status, topology));
+        let old = status.placed.iter().filter(|it| it.has_old_copies).flat_map(|it| &it.containers);
+        findings.warnings.extend(listed("keeps old copies of", old.collect()));
         for name in &self.without {
             ensure!(
                 status.nodes.iter().any(|node| node.name == *name),

@@ -312,9 +312,11 @@ fn bear_witness(cx: &mut Context, author: &mut Author, of: &Log, time: Time, sho
 }
 
 fn check_room(cx: &Context, full_since: Option<Now>, log: &Log, op: &Op) -> Result<(), Refusal> {
-    // Deletes make room, and the rest of a change that has begun cannot be left out.
-    let removes =
-        |edit: &Edit| matches!(edit.change, Change::Delete | Change::MovedAway(_) | Change::Dismiss(_));
+    // Deleting or emptying a file makes room, and the rest of a change that has begun cannot be left out.
+    let removes = |Edit { change, .. }: &Edit| {
+        matches!(change, Change::Delete | Change::MovedAway(_) | Change::Dismiss(_))
+            || change.truncates_to_zero()
+    };
     let adds = (op.source.is_some() && (op.snapshot || op.more)) || !op.edits.iter().all(removes);
     let needs_room = op.payload.is_some() || (adds && !log.mid_change && !op.only_keeps_dir());
     // A node that seems silent may have room, and be heard again in a moment.
