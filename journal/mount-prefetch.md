@@ -35,3 +35,17 @@ With history on and the default retention, 12 s after the writes. Medians in ms 
 | One has 24,000 appends | 0.30 | 0.51 | 0.04 |
 
 The first listing after the deletes [still reads every row](deleted-names.md).
+
+## What is left
+One trace of each job of `bench/jobs.py`, and a log of the mount's calls, at a load of about 70. Nothing here was built, and the causes are from reading those beside the code.
+
+| Cost | Measured | Likely cause, and what to try |
+| --- | --- | --- |
+| `du` of a tree that the mount has unpacked | 1,301 look-ups take 154 of 403 ms | A `chmod` by name leaves a directory's inode with its old mode, so its lease does not count until the next look-up. A listing also gives no time to the name of a file that `is_just_made`. |
+| A mount's first 0.7 s at an empty site | Each component of each path asks a voter group | An empty site refuses leases, and a refused lease is asked for again only after 0.7 s. That is nearly a fifth of the benchmark of commits. Ask again sooner at first. |
+| `samtools faidx` | 10,000 reads, at a median of 66 µs | Each is a FUSE round trip. Polling the device is still unmeasured on an idle machine. |
+| `tar -x` | Changes of attributes take 11.1 of 19.3 s | Each file's `utimens` and `fchmod` wait for a seal and a voter group, as promised. |
+| `git add` | `link` and `unlink` take 11.1 of 26.6 s | A link holds its source's name and then reads its layout. The two could go together. |
+| 16 committers | For each commit, 1.15 ms of the busiest node's main thread, 0.82 of the mount's worker and 0.60 of its FUSE threads | No profile has a peak. |
+
+A list's `mv` could claim the next two names while one move is being sealed, and give that claim up if the move is slow. No move would then [wait for a later one](bugs/renames/a_lists_move_outlasts_a_restart.md).
