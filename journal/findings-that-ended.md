@@ -76,3 +76,6 @@ The order of reads leaned on a margin of 0.5 s, mounts that raced for a name sta
 An append that raced a link and a rename failed, and yet reached some of the names. [It now reaches all or none](bugs/renames/an_append_that_races_the_rename_of_another_name_reaches_all_names_or_none.md).
 
 Two renames of one file could both succeed if one was held up for over 10 s. [That one has failed since 0.11.0](bugs/renames/a_rename_that_is_held_up_past_its_claim_succeeds_only_if_nobody_came_between.md).
+
+Three seeds showed [a new session without a published rename](bugs/views/a_published_rename_shows_at_once_when_the_disk_that_was_not_restored_returns.md), [a false conflict](bugs/views/a_session_that_outlives_a_restore_has_no_conflict_with_what_it_had_read.md)
+and [a dismissed write that kept its bytes](bugs/store/a_write_to_a_file_whose_beginning_was_lost_is_kept_until_it_is_dismissed.md). `plait lost --get` [now gives the bytes that survive](bugs/stalls/the_copy_of_a_void_write_says_whether_its_bytes_are_out_of_reach_or_gone.md).

@@ -91,7 +91,6 @@ At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four causes were traced,
 | --- | --- |
 | 76 at `a00f0076` | Full sites hold back a late rename, so the floor cannot pass and the check of room fails. Partly traced. |
 | 110 at `a00f0076` | An early session is ended. Not traced. |
-| 516 at `da1323f7` | A dismissed void write keeps its 4 bytes. Its file's beginning was declared lost, and nothing has ended the path. |
 | 723, 1186 at `da1323f7`; 389 at `764812ef` | A hand-off times out. Not traced. |
 | 187, just before `6d108245` | Reads time out after `declare-lost` while a node is down. Partly traced. |
 | 8100368 at `4f951f29` | A read times out. Not traced. |
@@ -105,9 +104,31 @@ At `4f8f68ca`, 7 of 3,000 seeds from 11,000,000 failed. Three were wrong answers
 | 11002136, 11002912 | The check of room fails. Not traced. |
 | 12000505 | A hand-off times out while a node is unheard, after a retirement. Not traced. |
 
-Seeds 11000984 and 12000279 failed in builds before 0.11.0, since some bytes of a lost write's entry went with a destroyed site. The oracle asks for the whole copy. It should ask for just the surviving bytes, and `plait lost --get` should give them.
+These ranges were new when they ran:
 
-Two more failed in a later build with other timing. In seed 373 a new session lacked a published rename, after the cutter had taken the newest stored cut for superseded. In seed 716, history lacked a conflict. Either may be a wrong answer of 0.11.0.
+| Commit | Seeds | Failures |
+| --- | --- | ---: |
+| 0.11.0 with the version raised | 3,000 from 13,000,000 | 6 |
+| `5501449f` | 10,000 from 14,000,000 | 17 |
+| `5501449f` | 5,000 from 1,000,900,000 | 21 |
+| `075c9193` | 15,000 from 15,000,000 | 27 |
+
+**None of those 71 is traced to its end.** The first eight rows may be lost data or wrong answers.
+
+| Seeds | What fails |
+| --- | --- |
+| 13001048, 14005274, 15001055, 1000900371, 1000901387, 1000901902, 1000902182, 1000903264, 1000903460, 1000904179 | A write neither shows nor is in a lost write's copy. All but 15001055 ran before copies gave their surviving bytes, and the four that were looked at had lost a site. In 15001055 the write follows a truncation through a file that another site had rewritten, and nothing is listed. |
+| 14008829, 15004734, 15011472, 1000901604 | A write or rename does not show once all has healed. In 15004734 it is a large put, and no disk was replaced. |
+| 14009842, 15000915, 15006085, 15007078, 15009520, 15012952, 1000902014 | "Caught up" misses a write. The three that were looked at have restores and an ended lane, and in two the write depends on that lane. So it is probably stranded, which the oracle excuses only in narrower cases. |
+| 15001323, 15001863 | A new or refreshed session lacks a published write. The first has 17 topologies and a retirement, the second restores of several sites. |
+| 15010911, 15013836 | The oracle finds that a rename has read before its session's own write. |
+| 14002159, 14007359, 14009103, 15013895, 1000902815 | A cache under a read lease lacks a recalled write. In 14002159 and 14009103 two nodes of three were restored while the third was dead, and the voters forgot the recall. In 14007359 a lone site was restored whole. |
+| 14004954, 15010186, 15014705 | A conflict is listed whose later writer had seen the other side. They ran before one cause was mended, but 16003406 at `db370d48` shows that there is another. |
+| 14003060 | A node frees a copy of a put that was sent three times, though its floor leaves that. |
+| 13000060, 14007829, 15001092, 1000900691 | `plait lost` lists a write that showed. In 13000060 it is a held-back copy of a rename that was sent seven times, and was overwritten since. |
+| 13000670, 14001514, 1000901167 | An early session is ended after a retirement. |
+| 15012296, 15013168, 1000900640, 1000902020, 1000903412, 1000903440 | A few bytes are never freed. |
+| 26 others, such as 13000115, 14003194, 14004904, 15001151 and 15003122 | A hand-off, a recovery, a repair, a drain or a write times out. |
 
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
 
