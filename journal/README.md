@@ -90,6 +90,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The cutter moves work off strained machines](balancing.md)
 - [The emulated WAN is a relay](emulated-wan.md)
 - [The floor: a barrier in place of pins](floor.md)
+- [The independent check of the promises](promise-check.md)
 - [The history checker: unique writes, vector clocks and rounds](history-checker.md)
 - [The index engine: packed, filtered runs of lsm-tree tables](index-engine.md)
 - [The kernel's pages, and what FUSE does not say](mount-pages.md)
