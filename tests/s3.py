@@ -26,6 +26,12 @@ def variables(text):
     return dict(line.split("=", 1) for line in text.splitlines())
 
 
+class Signer(SigV4Auth):
+    def _normalize_url_path(self, path):
+        """S3 signs a path as it is sent."""
+        return path
+
+
 @dataclass
 class Site:
     """A site's endpoints, and one user's keys."""
@@ -66,7 +72,7 @@ class Site:
         request = AWSRequest(
             method, self.urls[0] + path, {"x-amz-content-sha256": "UNSIGNED-PAYLOAD", **headers}
         )
-        SigV4Auth(Credentials(self.key, self.secret), "s3", self.region).add_auth(request)
+        Signer(Credentials(self.key, self.secret), "s3", self.region).add_auth(request)
         return dict(request.headers)
 
     def send(self, method, path, body=None, headers=None):

@@ -11,6 +11,8 @@ use plait_net::deploy::{DEFAULT_PORT, Deployment, Host, Settings};
 const FILES: [&str; 5] = ["hosts", "topology.toml", "a.toml", "a-0/node.toml", "a-0/node.pem"];
 /// How an Ed25519 private key goes on after its length, in base 64.
 const KEY: &str = "BQYDK2VwBCIEI";
+const PLACEMENT: &str = "[[placement]]\ncontainers = ['c']\nsince = 1\nseparate = false\nended = []\n\
+                         [[placement.site]]\nname = 'a'\nleft_at = 0\n";
 
 static SOUND: LazyLock<Snapshot> = LazyLock::new(|| {
     let dir = tempfile::tempdir().unwrap();
@@ -19,6 +21,9 @@ static SOUND: LazyLock<Snapshot> = LazyLock::new(|| {
     let repair_after = Some(std::time::Duration::from_secs(90));
     let settings = Settings { space_limit: Some(1 << 30), repair_after, ..Settings::default() };
     Deployment::create(dir.path(), &hosts, &settings).unwrap();
+    let topology = dir.path().join("topology.toml");
+    fs::write(&topology, fs::read_to_string(&topology).unwrap() + PLACEMENT).unwrap();
+    load_topology(&topology).unwrap();
     Snapshot::of(dir.path())
 });
 

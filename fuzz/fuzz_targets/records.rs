@@ -1,11 +1,12 @@
-//! Batches, index entries, tokens and cut strings. Checksums are made right, to reach what lies behind.
+//! Batches, index entries, changes, credentials' terms, tokens and cut strings. Checksums are made right, to reach what lies behind.
 #![no_main]
 
 use plait_fuzz::{LANE, read_everything};
 use plait_index::Replica;
+use plait_model::access::{FormerKeys, Terms};
 use plait_model::batch::{Batch, BatchIndex, HEADER};
-use plait_model::text::Token;
-use plait_model::{LaneId, View, codec, entry};
+use plait_model::text::{Token, Views};
+use plait_model::{LaneId, View, codec, entry, stored};
 
 fn batch(bytes: &[u8]) {
     _ = Batch::parse_run(bytes.to_vec().into(), LaneId(0), 0);
@@ -26,7 +27,13 @@ fn entries(bytes: &[u8]) {
 
 fn strings(bytes: &[u8]) {
     let text = String::from_utf8_lossy(bytes);
-    _ = (text.parse::<Token>(), text.parse::<View>());
+    _ = (text.parse::<Token>(), text.parse::<Views>(), text.parse::<FormerKeys>());
+    if let Ok(views) = codec::decode::<Views>(bytes, "views") {
+        assert_eq!(views.to_string().parse(), Ok(views));
+    }
+    if let Ok(keys) = codec::decode::<FormerKeys>(bytes, "keys") {
+        assert_eq!(keys.to_string().parse(), Ok(keys));
+    }
     if let Ok(token) = codec::decode::<Token>(bytes, "token") {
         assert_eq!(token.to_string().parse(), Ok(token));
     }
@@ -35,9 +42,25 @@ fn strings(bytes: &[u8]) {
     }
 }
 
+fn change(bytes: &[u8]) {
+    if let Ok(change) = stored::decode(bytes) {
+        let mut again = Vec::new();
+        stored::encode_into(&change, &mut again);
+        assert_eq!(stored::decode(&again), Ok(change));
+    }
+}
+
+fn terms(bytes: &[u8]) {
+    if let Ok(terms) = codec::decode::<Terms>(bytes, "terms") {
+        assert_eq!(terms.to_string().parse(), Ok(terms));
+    }
+}
+
 libfuzzer_sys::fuzz_target!(|input: &[u8]| match input {
     [0, bytes @ ..] => batch(bytes),
     [1, bytes @ ..] => entries(bytes),
     [2, bytes @ ..] => strings(bytes),
+    [3, bytes @ ..] => change(bytes),
+    [4, bytes @ ..] => terms(bytes),
     _ => {}
 });
