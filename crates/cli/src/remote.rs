@@ -10,6 +10,7 @@ use clap::builder::{OsStringValueParser, TypedValueParser, ValueParser, ValuePar
 use plait_client::{Moment, Options, Path, Reader, Session, Token, Views};
 use plait_model::Container;
 pub use plait_model::access::ANY_CONTAINER;
+use plait_model::history::times::parse_duration;
 use plait_model::path::NameError;
 use plait_model::snapshot::ContainerAt;
 use plait_net::config::ClientConfig;
@@ -84,7 +85,7 @@ pub fn parse_container(name: &str) -> Result<Container, String> {
 pub fn parse_time(text: &str) -> Result<Duration, String> {
     match text.parse::<f64>() {
         Ok(seconds) => Duration::try_from_secs_f64(seconds).map_err(|error| error.to_string()),
-        Err(_) => humantime::parse_duration(text).map_err(|error| error.to_string()),
+        Err(_) => parse_duration(text),
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use plait_model::access::{Right, Terms};
+use plait_model::history::times::parse_duration;
 use plait_model::{Container, Time};
 use plait_net::deploy::{self, Deployment};
 
@@ -43,7 +44,7 @@ pub struct Credential {
 
 fn parse_expiry(text: &str) -> Result<Time, String> {
     let now = SystemTime::now();
-    let from_now = humantime::parse_duration(text).ok().and_then(|wait| now.checked_add(wait));
+    let from_now = parse_duration(text).ok().and_then(|wait| now.checked_add(wait));
     let date = |time: &str| humantime::parse_rfc3339_weak(&format!("{text}{time}")).ok();
     let when = from_now.or_else(|| date("")).or_else(|| date("T00:00:00"));
     let when = when.ok_or("give a time from now such as 90d, or a date such as 2030-06-30T12:00:00")?;

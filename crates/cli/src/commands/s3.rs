@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
+use plait_model::history::times::parse_duration;
 use plait_s3::{Endpoint, Keys, Options, Tls, UserFiles};
 use tracing_subscriber::EnvFilter;
 
@@ -39,7 +40,7 @@ pub struct Command {
     #[arg(long, value_name = "NAME[:PORT]")]
     domain: Option<String>,
     /// Abort a multipart upload that has got no part for this long
-    #[arg(long, value_name = "TIME", default_value = "1day", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "1day", value_parser = parse_duration)]
     abandon_after: Duration,
     /// Threads that serve requests [default: one for each core, up to 8]
     #[arg(long, value_name = "N")]

@@ -9,9 +9,18 @@ pub fn format(time: Time) -> String {
     humantime::format_rfc3339_nanos(UNIX_EPOCH + Duration::from_nanos(time)).to_string()
 }
 
+/// Takes such as `2h` or `1day 12h`.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    // `humantime` panics if the parts add up to just 2^64 seconds. Within these bounds they stay below that.
+    if text.trim().len() > 64 || text.split(|it: char| it.is_alphabetic()).any(|it| it.trim().len() > 11) {
+        return Err("that length of time has too many digits".into());
+    }
+    humantime::parse_duration(text).map_err(|error| error.to_string())
+}
+
 /// Takes RFC 3339, `now`, or such as `2h ago`.
 pub fn parse(text: &str, now: Time) -> Result<Time, String> {
-    let ago = |length: &str| Time::try_from(humantime::parse_duration(length).ok()?.as_nanos()).ok();
+    let ago = |length: &str| Time::try_from(parse_duration(length).ok()?.as_nanos()).ok();
     let time = match text.trim() {
         "now" => Some(now),
         text if let Some(length) = text.strip_suffix("ago") => ago(length).map(|it| now.saturating_sub(it)),
@@ -44,6 +53,11 @@ fn parse_rfc3339(text: &str) -> Option<Time> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_length_that_just_overflows_is_refused() {
+        assert!(parse("18446744073709551615s 1000ms ago", 0).is_err());
+    }
     use crate::ids::SECOND;
 
     #[test]

@@ -6,6 +6,7 @@ use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use plait_model::history::times::parse_duration;
 use plait_model::{NodeId, Topology};
 use serde::{Deserialize, Deserializer, Serialize};
 use toml::Spanned;
@@ -75,13 +76,13 @@ fn listening_address<'de, D: Deserializer<'de>>(from: D) -> Result<SocketAddr, D
 /// Parses a retention window. A shorter one would pass before a session could lease its view.
 pub fn parse_retention(text: &str) -> Result<Duration, String> {
     let allowed = |window: &Duration| (Duration::from_secs(1)..=LONGEST_WAIT).contains(window);
-    let window = humantime::parse_duration(text).ok().filter(allowed);
+    let window = parse_duration(text).ok().filter(allowed);
     window.ok_or_else(|| format!("{text:?} is not a duration such as \"10m\", from 1 second to 30 days"))
 }
 
 /// Parses a length of history. Zero turns it off.
 pub fn parse_history(text: &str) -> Result<Duration, String> {
-    let length = if text == "0" { Some(Duration::ZERO) } else { humantime::parse_duration(text).ok() };
+    let length = if text == "0" { Some(Duration::ZERO) } else { parse_duration(text).ok() };
     length
         .filter(|length| *length <= LONGEST_HISTORY)
         .ok_or_else(|| format!("{text:?} is not 0, or a duration such as \"1day\" of up to 10 years"))
@@ -89,7 +90,7 @@ pub fn parse_history(text: &str) -> Result<Duration, String> {
 
 /// Parses how long to wait before a repair.
 pub fn parse_wait(text: &str) -> Result<Duration, String> {
-    let wait = humantime::parse_duration(text).ok().filter(|&wait| wait <= LONGEST_WAIT);
+    let wait = parse_duration(text).ok().filter(|&wait| wait <= LONGEST_WAIT);
     wait.ok_or_else(|| format!("{text:?} is not a duration such as \"10m\", of 30 days at most"))
 }
 
