@@ -28,6 +28,15 @@ A conditional write must not miss a plain one that sorts before it.
 
 A put asks for the lock beside its look, and does not wait for the release, so it makes no more trips in a row than before.
 
+`plait bench s3 --seconds 2 --threads 2`, with development builds in turn, on 32 cores with a load of 31 to 35:
+
+| 4 KiB puts a second | Without the lock | With it |
+| --- | --- | --- |
+| 192 clients | 10,924 · 10,311 · 6,915 | 7,584 · 8,740 · 8,634 |
+| One client | 147 · 180 · 146 | 144 · 199 · 102 |
+
+By the medians it costs a crowd 16%, and a lone client nothing, but the runs differ by more than that. MinIO was not timed again.
+
 ## Other decisions
 
 - **The ETag** is hidden metadata that the index drops at the next write. Ordinary metadata outlives an append, and an MD5 would then lie.
