@@ -16,7 +16,7 @@ const PLACEMENT: &str = "[[placement]]\ncontainers = ['c']\nsince = 1\nseparate 
 
 static SOUND: LazyLock<Snapshot> = LazyLock::new(|| {
     let dir = tempfile::tempdir().unwrap();
-    fs::write(dir.path().join("hosts"), "a one.invalid # first\na [::1]:7401 rack\n").unwrap();
+    fs::write(dir.path().join("hosts"), "a one.invalid # first\na [::1]:7401\n").unwrap();
     let hosts = Host::load_list(&dir.path().join("hosts"), DEFAULT_PORT).unwrap();
     let repair_after = Some(std::time::Duration::from_secs(90));
     let settings = Settings { space_limit: Some(1 << 30), repair_after, ..Settings::default() };
