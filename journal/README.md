@@ -113,3 +113,5 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Writers' logs share lanes, and their indexes are merged on arrival](logs-share-lanes-indexes-merge-on-arrival.md)
 - [Writes through a mount and fsspec: fewer trips and wake-ups](writes-through-a-mount.md)
 - [fsspec in bulk: one refresh and one publication for a call](fsspec-in-bulk.md)
+- [Assumptions about other software, and their sources](assumptions.md)
+- [Fuzzing for 0.12.0](fuzzing-of-0.12.md)
