@@ -139,3 +139,40 @@ fn a_session_that_outlives_a_restore_has_no_conflict_with_what_it_had_read() {
         assert_eq!(open(sim, HOME).await.session.latest().conflicts().await.unwrap().len(), 0);
     });
 }
+
+#[test]
+#[should_panic(expected = "the view holds the floor of all containers")]
+fn a_writers_view_holds_back_only_its_container() {
+    unsettled_case(&[BRIEF], async |sim| {
+        publish(sim, HOME, "f", "earlier").await;
+        let writer = open(sim, HOME).await;
+        let view = writer.session.view().await.unwrap();
+        sim.note_readers_view(&view);
+        put_and_delete(sim).await;
+        sim.sleep(AGES * 2).await;
+        let floor = sim.status_of(SiteId(0)).await.unwrap().floor;
+        assert_eq!(floor.overdue_bytes, 0, "the view holds the floor of all containers");
+    });
+}
+
+#[test]
+#[should_panic(expected = "history keeps a full site's room")]
+fn history_gives_way_after_a_restart_while_another_site_is_silent() {
+    for restarts in [false, true] {
+        unsettled_case(&[Shape { history: ms(3_600_000), ..BRIEF }; 3], async move |sim| {
+            let client = open(sim, HOME).await;
+            freeing::put_all(&client, &["f"]).await;
+            client.write("f", Effect::Delete).await.unwrap();
+            sim.sleep(AGES).await;
+            sim.world().isolate(SiteId(2));
+            if restarts {
+                restart_site(sim, SiteId(0));
+            }
+            sim.sleep(SOON).await;
+            fill(sim, 0, Fullness::Small);
+            sim.sleep(AGES * 2).await;
+            let why = if restarts { "history keeps a full site's room" } else { "the control frees nothing" };
+            assert!(freeing::freed(sim, 0).await > 0, "{why}");
+        });
+    }
+}

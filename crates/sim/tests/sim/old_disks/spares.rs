@@ -141,3 +141,16 @@ fn spare_copies_that_do_not_help_are_few() {
         assert!((10..30).contains(&spares.get()), "{spares:?}");
     });
 }
+
+#[test]
+#[should_panic(expected = "a spare copy stays")]
+fn a_spare_copy_is_given_up_after_a_restart() {
+    unsettled_case(&[FIVE], async |sim| {
+        put_with_a_spare(sim).await;
+        sim.world().end_process(THIRD, Crash::Kill);
+        sim.world().set_paused(PARTNER, false);
+        sim.world().start(THIRD);
+        sim.sleep(AGES * 2).await;
+        assert_eq!(batches(sim, THIRD), 0, "a spare copy stays");
+    });
+}
