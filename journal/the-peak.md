@@ -115,7 +115,33 @@ Two of those on 15 were the first fresh runs of 60 s at this rate. Visibility ha
   The load starts at full rate, so the cutter may not yet have had the figures to judge by. That is a guess.
 - Stage p99s were 12 ms for the own sync, 30 for the seal and 58 for a write's whole time in its node.
 
+## 0.12.0
+
+It has the rules for [starved machines](starved-machines.md), and no other work on speed. [The results](../docs/results.md#separate-machines) have its figures. 510 machines were refused a third time.
+
+**The long run on 498 is the worst of the three at that size, and we do not know why.** These ran in order, on the same machines:
+
+| Run | s | Acknowledgement p50, p99, ms | Seal p99, ms | Visibility p99, s |
+| --- | --: | --- | --: | --: |
+| warm-up | 6 | 31, 573 | 117 | 3.3 |
+| 3,020 a second each | 170 | 29, 528 | 106 | 20 |
+| bare | 20 | 6.8, 163 | | |
+| 3,020, with faults | 60 | 14.5, 63 | 29 | 1.8 |
+| 4,030 | 20 | 21, 140 | 52 | 2.0 |
+
+- Three things point at the machines. The long run was slow from its first second, with a p99 of 86 to 230 ms from the fifth to the sixtieth. Minutes later the same build had half that, with faults. The bare path also fell 17 s behind in shipping.
+- Stolen time does not explain it: the median machine lost 0.22 of a core in the long run, and 0.20 in the next. Some of these machines had older processors than any before.
+- From second 65 it grew worse, to 3 s at p99. That may be Plait's own. The new rules move more work, and had never run at a site of 166. We did not run 0.11.0 beside it, and should have.
+- Through the slow disks and the kill, no second's visibility p99 passed 1 s. From the pause on, it was 26 s and fell by a second each second. The slowest notice and the slowest read were both one reader's. Not traced.
+
+`bench/machines.py` now sends a packet to each machine of the site before a window, since this network delays the first. The first three seconds were still slow, so that guess was wrong or not all.
+
+Half the load did not shorten the tail. On 30 machines with 0.11.0, p99 was 38 ms at 3,000 a second each, and about 30 in the calm seconds at 1,500. The bare path had 29.
+There the machines that lost under 0.25 of a core had a p99 of 19 to 28 ms, and those that lost over 0.8 had 37 to 88.
+
 ## To try
 
-- Find why a starved machine keeps its lanes through a run's first ten seconds.
+- Run 0.11.0 and 0.12.0 in turn on 498 machines, for over two minutes.
+- Find why a reader can stay behind after a node is paused.
+- While steady writers are read on the beat, by reading a spare copy's timer waits for the next beat too.
 - Lower the processor time of a write. The machines that set p99 are those that have too little left.
