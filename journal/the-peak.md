@@ -131,6 +131,7 @@ It has the rules for [starved machines](starved-machines.md), and no other work 
 
 - Three things point at the machines. The long run was slow from its first second, with a p99 of 86 to 230 ms from the fifth to the sixtieth. Minutes later the same build had half that, with faults. The bare path also fell 17 s behind in shipping.
 - Stolen time does not explain it: the median machine lost 0.22 of a core in the long run, and 0.20 in the next. Some of these machines had older processors than any before.
+- On the machines that lost under 0.1 of a core, 45% of its acknowledgements took over 25 ms, against 5% in the next run and 1.4% for the bare path. So the whole site was slow, and not only the starved machines.
 - From second 65 it grew worse, to 3 s at p99. That may be Plait's own. The new rules move more work, and had never run at a site of 166. We did not run 0.11.0 beside it, and should have.
 - Through the slow disks and the kill, no second's visibility p99 passed 1 s. From the pause on, it was 26 s and fell by a second each second. The slowest notice and the slowest read were both one reader's. Not traced.
 
