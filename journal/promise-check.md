@@ -87,6 +87,10 @@ All 278 ran once in their first form, at `ac8c9300` in a debug build on a loaded
 | `rewriting_a_file_spares_what_replaced_its_hard_link` | It expects another mount's append to part a hard link, which no longer happens. |
 | `an_append_is_published_and_flushed_when_it_returns` | It failed in two of four tries: a session that was already open missed 4 and 7 of 50 appends on their return. The manual promises them only to later sessions, and the repository's copy tests that. |
 
+## Power cuts, again
+
+The run on separate machines was repeated at `05eccd96`, with 27 power cuts: of two nodes, of a site, of a site that was cut off, and of all 15. Every promise held in 48,645 calls.
+
 ## Not checked
 
 - Heavy load. These were debug builds at a few hundred calls a second, with bursts of 1,500 files. No time was checked, except that each call ends within 75 s.
