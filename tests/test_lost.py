@@ -26,13 +26,18 @@ def freed(cluster, site):
     return sum(node["freed_bytes"] for node in cluster.status(site)["nodes"])
 
 
+def has_freed(cluster, site, since, size):
+    """Whether both copies of `size` bytes are gone. The count is net of the few KiB that new packs take."""
+    return freed(cluster, site) > since + 2 * size - (16 << 10)
+
+
 def await_a_sweep(cluster, container):
     """Returns once bytes that were deleted after this call began have been freed at both sites."""
     before = {site: freed(cluster, site) for site in ("arden", "brisk")}
     with cluster.connect("arden", container) as session:
         session.put("scratch", noise(1 << 20, 1))
         session.delete("scratch")
-    eventually(lambda: all(freed(cluster, site) >= at + (2 << 20) for site, at in before.items()), "freeing")
+    eventually(lambda: all(has_freed(cluster, site, at, 1 << 20) for site, at in before.items()), "freeing")
 
 
 @contextlib.contextmanager
