@@ -114,6 +114,8 @@ These ranges were new when they ran:
 | `5501449f` | 5,000 from 1,000,900,000 | 21 |
 | `075c9193` | 15,000 from 15,000,000 | 27 |
 
+At `db370d48`, 86 of 50,000 new seeds from 16,000,000 failed too, two of them in a check of flushes.
+
 **None of those 71 is traced to its end.** The first eight rows may be lost data or wrong answers.
 
 | Seeds | What fails |
