@@ -111,7 +111,7 @@ def test_a_void_write_outlasts_the_window_until_it_is_dismissed(
     if end is rewrite:
         # A late truncation could admit the write again, so its bytes stay with the file.
         cluster.run("arden", "rm", f"{container}/d/out")
-    eventually(lambda: freed(cluster, "brisk") >= was + 2 * len(data), "freeing")
+    eventually(lambda: has_freed(cluster, "brisk", was, len(data)), "freeing")
     assert listed(cluster, "brisk", container) == []
 
 
@@ -132,7 +132,7 @@ def test_a_void_write_outlasts_the_next_use_of_its_path(cluster, container, tmp_
         assert (entry["path"], copy == data) == ("d/out", True)
     was = freed(cluster, "brisk")
     cluster.run("arden", "lost", container, "--dismiss-all")
-    eventually(lambda: freed(cluster, "brisk") >= was + 2 * len(data), "freeing")
+    eventually(lambda: has_freed(cluster, "brisk", was, len(data)), "freeing")
 
 
 def test_a_job_that_writes_to_a_file_that_it_has_unlinked_leaves_nothing(cluster, container, tmp_path):

@@ -8,4 +8,4 @@ sweeps judge a late record, and a site that waits does not sweep.
 **Fix.** The site publishes and sweeps, but its polls tell the nodes to give no views until each such record is taken, given up or found hopeless. After 10 s it gives views anyway, so that bytes at a silent site do not stop all reads.
 A new cutter does not know of the superseded cut, so one that takes over in that moment ends the wait too.
 
-**Test.** The script of this name.
+**Test.** The script of this name goes through those faults, but it passes without the fix too: its site takes the rename before it publishes. The seed was not run with the fix. So nothing has shown that the fix works.
