@@ -161,8 +161,11 @@ def test_two_restored_sites_exchange_nothing_until_they_have_the_present_placeme
     corvel.check(b"PUBLIC", b"SECRET")
 
     # Their disks are their own again, so a power cut costs no wait for Brisk.
-    for site in SITES:
+    for site in ("arden", "brisk"):
         cluster.run(site, "health", "--strict", f"--wait={PATIENCE}")
+    # Corvel's backup has brought back its old copies, and nothing else may be wrong with it.
+    complaint = b"plait: corvel is unhealthy: keeps old copies of: genomes, reduced\n"
+    eventually(lambda: cluster.run("corvel", "health", "--strict", code=None).stderr == complaint)
     cluster.kill(*(node for site in SITES for node in cluster.nodes(site)))
     start(cluster, *cluster.nodes("arden"), *cluster.nodes("corvel"))
     cluster.run("arden", "put", "--flush", "-", "open/later")
