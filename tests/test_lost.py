@@ -26,18 +26,13 @@ def freed(cluster, site):
     return sum(node["freed_bytes"] for node in cluster.status(site)["nodes"])
 
 
-def has_freed(cluster, site, since, size):
-    """Whether both copies of `size` bytes are gone. The count is net of the few KiB that new packs take."""
-    return freed(cluster, site) > since + 2 * size - (16 << 10)
-
-
 def await_a_sweep(cluster, container):
     """Returns once bytes that were deleted after this call began have been freed at both sites."""
     before = {site: freed(cluster, site) for site in ("arden", "brisk")}
     with cluster.connect("arden", container) as session:
         session.put("scratch", noise(1 << 20, 1))
         session.delete("scratch")
-    eventually(lambda: all(has_freed(cluster, site, at, 1 << 20) for site, at in before.items()), "freeing")
+    eventually(lambda: all(freed(cluster, site) >= at + (2 << 20) for site, at in before.items()), "freeing")
 
 
 @contextlib.contextmanager
@@ -111,7 +106,7 @@ def test_a_void_write_outlasts_the_window_until_it_is_dismissed(
     if end is rewrite:
         # A late truncation could admit the write again, so its bytes stay with the file.
         cluster.run("arden", "rm", f"{container}/d/out")
-    eventually(lambda: has_freed(cluster, "brisk", was, len(data)), "freeing")
+    eventually(lambda: freed(cluster, "brisk") >= was + 2 * len(data), "freeing")
     assert listed(cluster, "brisk", container) == []
 
 
@@ -132,7 +127,7 @@ def test_a_void_write_outlasts_the_next_use_of_its_path(cluster, container, tmp_
         assert (entry["path"], copy == data) == ("d/out", True)
     was = freed(cluster, "brisk")
     cluster.run("arden", "lost", container, "--dismiss-all")
-    eventually(lambda: has_freed(cluster, "brisk", was, len(data)), "freeing")
+    eventually(lambda: freed(cluster, "brisk") >= was + 2 * len(data), "freeing")
 
 
 def test_a_job_that_writes_to_a_file_that_it_has_unlinked_leaves_nothing(cluster, container, tmp_path):
