@@ -4,10 +4,11 @@ A case exits with 0 if the promise holds, 1 if it is broken and 2 if the experim
 its top say how to run it:
 
     # xfail                  the bug is open, and shows in every run
-    # xfail sometimes        the bug is open, and the case may miss it or break on it
+    # xfail sometimes        the bug is open, and the case may miss it
     # also: ARGUMENTS        one more run, with arguments; a mark may follow, after a semicolon
     # needs root
 
+A mark never excuses an experiment that did not run. A file whose name begins with `_` is shared by a folder.
 `./test.sh quick` leaves out the cases in tests/faults/slow.txt.
 """
 
@@ -30,7 +31,7 @@ class BrokenPromiseError(Exception):
 
 MARKS = {
     "xfail": pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="a known issue"),
-    "xfail sometimes": pytest.mark.xfail(reason="a known issue, in a race"),
+    "xfail sometimes": pytest.mark.xfail(raises=BrokenPromiseError, reason="a known issue, in a race"),
     "needs root": pytest.mark.skipif(os.geteuid() != 0, reason="needs root"),
 }
 
@@ -47,7 +48,7 @@ def runs(case):
         yield pytest.param(case, arguments.split(), id=name, marks=[MARKS[mark] for mark in marks] + slow)
 
 
-RUNS = [it for case in sorted(FOLDER.glob("*/*.py")) for it in runs(case)]
+RUNS = [it for case in sorted(FOLDER.glob("*/[!_]*.py")) for it in runs(case)]
 
 
 # The slow ones start first, so that no worker is left with one at the end.
