@@ -17,9 +17,9 @@ impl Sim {
         let due = self.world().oracle.files_as_of(past.view().expect("it is fixed"), time);
         let listed = past.list("", true)?.collect().await?;
         let paths: Vec<_> = listed.iter().filter(|it| !it.is_dir()).map(|it| &it.path).collect();
-        assert_eq!(paths, Vec::from_iter(due.keys()), "history: the files as of {time}");
+        require_eq!(paths, Vec::from_iter(due.keys()), "history: the files as of {time}");
         for (path, bytes) in &due {
-            assert!(past.get(path).await? == bytes, "history: {path:?} has other bytes as of {time}");
+            require!(past.get(path).await? == bytes, "history: {path:?} has other bytes as of {time}");
         }
         Ok(due)
     }
@@ -35,7 +35,7 @@ impl Sim {
             Err(Error::Expired(why)) => {
                 let is_excused =
                     oracle.may_have_expired(time) || (why.contains("bytes") && oracle.may_have_lost_bytes());
-                assert!(is_excused, "history: as of {time}, {why}");
+                require!(is_excused, "history: as of {time}, {why}");
                 Ok(())
             }
             Err(Error::Lost(_) | Error::Unavailable(_)) if oracle.may_have_lost_bytes() => Ok(()),

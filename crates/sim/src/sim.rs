@@ -1,6 +1,7 @@
 //! The event loop, and the handle with which tasks reach the world and wait for simulated time.
 
 use std::cell::{RefCell, RefMut};
+use std::io::Write as _;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ pub struct Record {
     pub simulated: Duration,
     /// From the end of the last fault until all sites showed and served the same files.
     pub recovery: Duration,
-    /// A hash of the whole trace, unless tracing was off.
+    /// A hash of the whole trace, with [`Trace::Digest`].
     pub digest: u64,
 }
 
@@ -40,6 +41,17 @@ pub struct Sim {
     pub(crate) timeout: Duration,
 }
 
+/// Prints the oracle's table when a printed run ends, by a failure or not.
+struct Epilogue(Sim);
+
+impl Drop for Epilogue {
+    fn drop(&mut self) {
+        if let Ok(Ok(table)) = self.0.world.try_borrow().map(|world| world.oracle.table()) {
+            _ = std::io::stdout().write_all(table.as_bytes());
+        }
+    }
+}
+
 impl Sim {
     /// Starts a cluster with these sites and runs `script` to its end.
     ///
@@ -49,6 +61,7 @@ impl Sim {
         let mut pool = LocalPool::new();
         let world = Rc::new(RefCell::new(World::new(seed, shape::topology(sites), sites[0], trace)));
         let sim = Sim { world, spawner: pool.spawner(), timeout: crate::client::TIMEOUT };
+        let _epilogue = trace.prints().then(|| Epilogue(sim.clone()));
         let (finish, mut finished) = oneshot::channel();
         sim.spawn(script(sim.clone()).map(|()| _ = finish.send(())));
         loop {

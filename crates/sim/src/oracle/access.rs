@@ -86,7 +86,7 @@ impl Oracle {
                 ..
             } if taken_back.contains(&ban) => {}
             Reply::Welcome(_) | Reply::Acked { .. } | Reply::Done { result: Ok(_), .. } => {
-                assert!(
+                require!(
                     !confirmed.contains(&ban),
                     "access: {node} has revoked {holder:?}, yet sent {reply:?}"
                 );
@@ -95,7 +95,7 @@ impl Oracle {
             Reply::Refused { error: error @ Error::Denied(_), .. } => {
                 let mut site = secrets.iter().filter(|(other, _)| other.site == node.site);
                 let lacks_one = site.any(|(_, (_, had))| !had.is_subset(&secrets[&node].0));
-                assert!(lacks_one, "available: {node} has every secret, yet {error}");
+                require!(lacks_one, "available: {node} has every secret, yet {error}");
             }
             _ => {}
         }
@@ -110,7 +110,7 @@ impl Oracle {
             .unshown
             .iter()
             .find(|(at, _)| cut.contains(*at) && !self.is_declared(at.lane, at.end - 1));
-        assert_eq!(shown, None, "access: a cut shows what was written after the revocation");
+        require_eq!(shown, None, "access: a cut shows what was written after the revocation");
     }
 
     /// Writes that may stay unshown: those that nobody had checked when their user was revoked, and their effects.

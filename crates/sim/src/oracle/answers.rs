@@ -50,7 +50,7 @@ impl Oracle {
             for (rule, due) in [("own writes", &own), ("monotonic", &viewed), ("fresh", &session.fresh)] {
                 let lacking = due.iter().find(|&op| !shown.has(op) && !self.history.ops[op].is_lost());
                 let lacking = lacking.map(|op| self.history.ops[op].key);
-                assert!(lacking.is_none(), "{rule}: session {number} lacks {lacking:?} in {sight:?}");
+                require!(lacking.is_none(), "{rule}: session {number} lacks {lacking:?} in {sight:?}");
             }
             let session = &mut self.sessions[number];
             session.viewed.extend(shown.iter());
@@ -95,7 +95,7 @@ impl Oracle {
     fn check_value(&self, read: &Read, early: Option<EarlyCut>, value: &Value, shown: &OpSet) -> Vec<OpId> {
         let mut seen = Vec::new();
         let mut compare = |path: &Path, stat: Option<&Stat>| {
-            assert_eq!(
+            require_eq!(
                 stat.and_then(Summary::of),
                 self.summary_at(path, shown),
                 "same bytes: the state of {path:?}"
@@ -107,7 +107,7 @@ impl Oracle {
                 for (path, stat) in paths.iter().zip(stats) {
                     compare(path, stat.as_ref());
                     let exists = !self.files_at(path, shown).is_empty();
-                    assert_eq!(stat.is_some(), exists, "same bytes: whether {path:?} exists");
+                    require_eq!(stat.is_some(), exists, "same bytes: whether {path:?} exists");
                 }
             }
             (Read::Get { paths, offset, len }, Value::Contents(contents)) => {
@@ -116,7 +116,7 @@ impl Oracle {
                     let bytes = self.files.state_at(path, shown).bytes();
                     let range = bytes.get(*offset as usize..).unwrap_or_default();
                     let data = content.as_ref().map_or(&[][..], |content| &content.data);
-                    assert!(
+                    require!(
                         range.starts_with(data) && data.len() as u64 <= *len,
                         "same bytes: {path:?} has {data:02x?} at {offset}, not {range:02x?}"
                     );
@@ -127,7 +127,7 @@ impl Oracle {
             (Read::PlainLayout { from, to }, Value::Layout(Some(file))) => {
                 compare(from, Some(&file.stat));
                 let is_plain = |end| self.files_at(end, shown).keys().all(|path| path == end);
-                assert!(is_plain(from) && is_plain(to), "same bytes: {from:?} or {to:?} is a directory");
+                require!(is_plain(from) && is_plain(to), "same bytes: {from:?} or {to:?} is a directory");
             }
             (Read::List { dir, recursive, after, .. }, Value::List(pages)) => {
                 let page = pages.merge().expect("same bytes: a page decodes");
@@ -142,7 +142,7 @@ impl Oracle {
                     compare(path, listed.get(path).copied());
                 }
                 for path in listed.keys() {
-                    assert!(
+                    require!(
                         !self.files_at(path, shown).is_empty(),
                         "same bytes: {path:?} is listed, but absent"
                     );
@@ -171,7 +171,7 @@ impl Oracle {
         self.checks.count("watch steps");
         let known: BTreeMap<_, _> =
             known.iter().filter_map(|(path, it)| Some((path.clone(), Summary::of(it)?))).collect();
-        assert_eq!(known, self.files_at(dir, &self.shown_in(reached)), "watch: what lies in {dir:?}");
+        require_eq!(known, self.files_at(dir, &self.shown_in(reached)), "watch: what lies in {dir:?}");
     }
 
     /// A follower that has gone quiet must have been given each append of the file once.
@@ -180,7 +180,7 @@ impl Oracle {
         let shown =
             self.shown_in(self.sessions[session].followed.as_ref().expect("the follower had an answer"));
         let bytes = self.files.state_at(path, &shown).bytes();
-        assert_eq!(sorted_words(given), sorted_words(&bytes), "follow: the appends of {path:?}");
+        require_eq!(sorted_words(given), sorted_words(&bytes), "follow: the appends of {path:?}");
     }
 
     /// What keeps these views, one of each site, from being the end state. They must all show the same, with

@@ -65,7 +65,7 @@ impl Oracle {
                         session.map(|session| session.causes.clone()).unwrap_or_default()
                     });
                 }
-                Some(end) => assert_eq!(end, header.end(), "one author: two batches at {header:?}"),
+                Some(end) => require_eq!(end, header.end(), "one author: two batches at {header:?}"),
             }
         }
         if !self.lost.is_empty() {
@@ -122,7 +122,7 @@ impl Oracle {
         } else if let Reply::Acked { position, .. } = *reply {
             self.checks.count("acknowledgements");
             let sealed = self.is_sealed(node.site, position.lane, position.end);
-            assert!(sealed, "two machines: {node} acknowledged {position:?} before it was synced on two");
+            require!(sealed, "two machines: {node} acknowledged {position:?} before it was synced on two");
         }
     }
 
@@ -137,7 +137,7 @@ impl Oracle {
             Message::Shipped { run, .. } if from.site != to.site => {
                 let end = run.verify().last().map_or(run.start, |batch| batch.header.end());
                 let sealed = self.is_sealed(run.lane.author().site, run.lane, end);
-                assert!(
+                require!(
                     sealed,
                     "two machines: {from} shipped lane {} to {end}, which is not sealed",
                     run.lane

@@ -98,7 +98,7 @@ impl Oracle {
         if let Some(disk) = self.disks.present.get_mut(&node) {
             disk.release(lane, ranges);
         }
-        assert_eq!(self.count_safe(), before, "kept: {node} discarded an acknowledged write in lane {lane}");
+        require_eq!(self.count_safe(), before, "kept: {node} discarded an acknowledged write in lane {lane}");
     }
 
     /// The node, whose disk has `cut`, has given up these batches. Enough other machines must have them, with the live
@@ -111,7 +111,7 @@ impl Oracle {
             let holders = self.disks.seeming_holders(node.site, lane, &range, since).filter(|&it| it != node);
             let machines: BTreeSet<_> = holders.map(|it| self.copies.machine(it)).collect();
             let is_kept = machines.len() >= self.copies_due(node.site, lane);
-            assert!(is_kept, "kept: {node} gave up {range:?} of lane {lane}, which only {machines:?} have");
+            require!(is_kept, "kept: {node} gave up {range:?} of lane {lane}, which only {machines:?} have");
         };
         for range in ranges.iter() {
             let ends = self.copies.ends_before(lane, range.end).filter(|&end| end > range.start);

@@ -13,6 +13,7 @@ use plait_protocol::Now;
 use super::Oracle;
 use super::disks::Contents;
 use super::history::{OpId, OpSet, Record};
+use super::story::lane_name;
 use crate::ms;
 
 /// A site may go by what a disk had this long ago.
@@ -144,7 +145,7 @@ impl Oracle {
             self.confirmed.acknowledged.insert(op);
         } else {
             let key = self.history.ops[op].key;
-            assert!(self.disks.damaged.is_some(), "kept: {key:?} was acknowledged, and names freed bytes");
+            require!(self.disks.damaged.is_some(), "kept: {key:?} was acknowledged, and names freed bytes");
         }
     }
 
@@ -162,7 +163,7 @@ impl Oracle {
         };
         let others = self.sites.iter().chain(&self.destroyed).filter(|&&site| site != flusher);
         if let Some(lacking) = others.map(|&site| lacking(site)).collect::<Option<Vec<_>>>() {
-            assert!(ops.is_empty(), "flush: no other site has the records and bytes: {lacking:?}");
+            require!(ops.is_empty(), "flush: no other site has the records and bytes: {lacking:?}");
         }
         let is_flushed = self.flushed_ones();
         let new = ops.iter().map(|&op| (op, flusher)).filter(|it| !self.confirmed.flushed.contains(it));
@@ -183,6 +184,7 @@ impl Oracle {
         }
         let dropped = self.disks.present.entry(node).or_default().keep(batch);
         if !dropped.is_empty() {
+            self.tell(|| format!("{node} frees {dropped:?} of {}", lane_name(lane)));
             self.disks.freed.extend(dropped.iter().map(|range| (lane, range)));
             self.check_superseded(node, lane, &dropped);
             self.check_freeing(node, lane, &dropped, cut);
@@ -213,18 +215,18 @@ impl Oracle {
             // All that a site has ever shown is no view once disks have gone back or ranges are declared lost.
             let is_live = needs(&shown) && (self.disks.damaged.is_none() || shows(&own));
             let is_shown = !record.lost && cut.is_some_and(|cut| cut.contains(record.at));
-            assert!(!is_shown || !is_live, "freed: {what}, which its cut shows from {key:?}");
+            require!(!is_shown || !is_live, "freed: {what}, which its cut shows from {key:?}");
             for (name, cut) in snapshots.iter().filter(|(_, cut)| !record.lost && cut.contains(record.at)) {
-                assert!(!shows(cut), "freed: {what}, which the snapshot {name:?} shows");
+                require!(!shows(cut), "freed: {what}, which the snapshot {name:?} shows");
             }
             if !is_live && needs(&shown) {
                 is_undone = true;
                 continue;
             }
             let was_safe = is_live && self.confirmed.acknowledged.has(op);
-            assert!(!was_safe || is_safe(op), "kept: {what}, the last copy for the acknowledged {key:?}");
+            require!(!was_safe || is_safe(op), "kept: {what}, the last copy for the acknowledged {key:?}");
             for &(_, flusher) in self.confirmed.flushed.range((op, SiteId(0))..=(op, SiteId(u8::MAX))) {
-                assert!(is_flushed(op, flusher), "flush: {what}, and no other site has the flushed {key:?}");
+                require!(is_flushed(op, flusher), "flush: {what}, and no other site has the flushed {key:?}");
             }
         }
         drop((is_safe, is_flushed));
@@ -262,7 +264,12 @@ impl Oracle {
             };
             let back =
                 self.live_blocks(op, record, &shown).into_iter().find(|it| is_freed(it) && !is_live(it));
-            assert_eq!(back, None, "freed: a cut takes {:?}, whose bytes are gone", self.history.ops[op].key);
+            require_eq!(
+                back,
+                None,
+                "freed: a cut takes {:?}, whose bytes are gone",
+                self.history.ops[op].key
+            );
         }
     }
 
@@ -320,7 +327,7 @@ impl Oracle {
     pub(super) fn check_declaration(&mut self) {
         let is_flushed = self.flushed_ones();
         let lost = self.confirmed.flushed.iter().find(|&&(op, flusher)| !is_flushed(op, flusher));
-        assert_eq!(lost.map(|&(op, _)| self.history.ops[op].key), None, "flush: it was declared lost");
+        require_eq!(lost.map(|&(op, _)| self.history.ops[op].key), None, "flush: it was declared lost");
         drop(is_flushed);
         // Only now do the earlier writes count again that a lost one had replaced. The site may rightly have freed
         // them while it had that one's bytes, before a fault took those.

@@ -33,7 +33,7 @@ impl Oracle {
     pub(super) fn check_early_answer(&mut self, session: SessionNumber, sight: &Sight) {
         if let Some(cut) = &sight.early {
             self.sessions[session].early_cut.join(cut);
-            assert!(self.sessions[session].early, "early: session {session} did not ask for {sight:?}");
+            require!(self.sessions[session].early, "early: session {session} did not ask for {sight:?}");
             let ordinary = |position| sight.view.contains(position);
             let mut places = self.history.ops.iter().flat_map(|op| &op.attempts).map(|attempt| attempt.last);
             if places.any(|place| sight.contains(place) && !ordinary(place)) {
@@ -49,7 +49,7 @@ impl Oracle {
             let here = self.shown(&self.newest_cut(session.site).into());
             let lacking = ops.iter().find(|&&op| !here.has(op) && !self.history.ops[op].is_lost());
             let lacking = lacking.map(|&op| self.history.ops[op].key);
-            assert!(lacking.is_none(), "flush: {lacking:?} has not reached the early session's site");
+            require!(lacking.is_none(), "flush: {lacking:?} has not reached the early session's site");
         }
     }
 

@@ -9,6 +9,7 @@ use plait_protocol::Error;
 use plait_protocol::wire::client::{self as wire, At, Call, CallId, Read, Reply, Request};
 
 use super::history::{OpId, OpSet, Record};
+use super::story::cut_name;
 use super::{Excuse, Oracle};
 
 #[derive(Default)]
@@ -83,6 +84,7 @@ impl Oracle {
             self.floors.by_node.insert(node, retained.clone());
             if !self.floors.highest.covers(&retained.floor) {
                 self.checks.count("floors");
+                self.tell(|| format!("{node} has the floor {}", cut_name(&retained.floor)));
                 self.check_window(node, &retained.floor);
                 self.floors.highest.join(&retained.floor);
                 self.floors.all.push(retained.floor.clone());
@@ -154,13 +156,16 @@ impl Oracle {
                 && !self.has_held(Excuse::Blind(node.site), self.now)
             {
                 self.checks.count("expired views");
-                assert!(
+                require!(
                     !self.is_recent(&self.unabridged(&view).cut),
                     "lease: {node} says of {view:?}: {error}"
                 );
             }
             let doomed = self.floors.doomed.remove(&(conn, *id));
-            assert!(!doomed || result.is_err(), "freed: a view that needs dead records was read: {result:?}");
+            require!(
+                !doomed || result.is_err(),
+                "freed: a view that needs dead records was read: {result:?}"
+            );
         }
     }
 }

@@ -63,7 +63,7 @@ impl Oracle {
         let mut due = self.freshness.published(session.site, began);
         let lacking = due.find(|&op| !session.viewed.has(op) && !self.history.ops[op].is_lost());
         let lacking = lacking.map(|op| self.history.ops[op].key);
-        assert!(lacking.is_none(), "fresh: session {number} lacks {lacking:?} after a refresh");
+        require!(lacking.is_none(), "fresh: session {number} lacks {lacking:?} after a refresh");
     }
 
     pub(super) fn note_told(&mut self, site: SiteId, others: &[SiteId], until: Now) {
@@ -122,6 +122,7 @@ impl Oracle {
 
     /// An operator tells the site that its disks are current, which may not be so.
     pub fn vouched(&mut self, site: SiteId) {
+        self.tell(|| format!("site {} is vouched for", site.0));
         self.freshness.site(site).told.clear();
         self.forget_the_untold(site);
         self.credentials.vouched(site);

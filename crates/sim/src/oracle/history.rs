@@ -157,7 +157,7 @@ impl History {
                 let blocks: Vec<_> = put.flat_map(|it| &it.records).flat_map(Record::blocks).collect();
                 let op = &mut self.ops[id];
                 op.borrowed.iter_mut().for_each(|borrowed| borrowed.extend(&blocks));
-                assert!(!op.void, "refusal: {:?} was stored, though its caller was told otherwise", op.key);
+                require!(!op.void, "refusal: {:?} was stored, though its caller was told otherwise", op.key);
                 if op.attempts.iter().all(|attempt| !attempt.first.same_log(&position)) {
                     let (first, last, records) = (position, position, Vec::new());
                     op.attempts.push(Attempt { first, last, complete: false, lost: false, records });
@@ -176,7 +176,7 @@ impl History {
                     departs_after: change.moved_data().map(|moved_data| moved_data.losses as usize),
                 };
                 let is_borrowed = |block| op.borrowed.as_ref().is_none_or(|blocks| blocks.contains(&block));
-                assert!(record.blocks().all(is_borrowed), "no copying: {:?} has copied its bytes", op.key);
+                require!(record.blocks().all(is_borrowed), "no copying: {:?} has copied its bytes", op.key);
                 attempt.records.push(record);
             }
         }

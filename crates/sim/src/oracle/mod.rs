@@ -20,6 +20,7 @@ mod past;
 mod results;
 mod sessions;
 mod space;
+mod story;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +53,7 @@ use crate::Tally;
 pub struct Oracle {
     pub now: Now,
     pub checks: Tally,
+    pub tells_its_story: bool,
     copies: Copies,
     disks: Disks,
     confirmed: Confirmed,
@@ -111,6 +113,7 @@ impl Oracle {
     }
 
     pub fn site_destroyed(&mut self, site: SiteId, topology: &Topology) {
+        self.tell(|| format!("site {} is destroyed", site.0));
         self.destroyed.insert(site);
         self.configured(topology);
     }

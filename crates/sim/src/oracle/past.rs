@@ -45,7 +45,7 @@ impl Oracle {
             times.map(|time| Vec::from_iter(writes.iter().filter(|it| it.0.time == time).map(|it| it.1)));
         let is_unseen =
             |op| later.iter().any(|&last| !self.history.causal_past([last]).into_iter().any(|it| it == op));
-        assert!(
+        require!(
             later.is_empty() || earlier.is_empty() || earlier.into_iter().any(is_unseen),
             "history: {path:?} has no conflict at {times:?}"
         );

@@ -34,7 +34,7 @@ impl Oracle {
         let pinned = read.pinned.map(|view| [self.shown(&view)]);
         let views = pinned.as_ref().map_or(&self.sessions[read.session].answers[read.answers..], |it| it);
         let is_right = views.iter().any(|view| at(self, view) == result);
-        assert!(is_right, "same bytes: the client returned {result:?}, which none of its views has");
+        require!(is_right, "same bytes: the client returned {result:?}, which none of its views has");
     }
 
     /// `None` stands for a missing file.

@@ -230,16 +230,16 @@ impl Oracle {
             };
             let mut near =
                 [&relocation.from].into_iter().chain(&relocation.to).flat_map(|end| self.files.ops_near(end));
-            assert!(!near.any(is_left), "own writes: the rename {key:?} read too early");
+            require!(!near.any(is_left), "own writes: the rename {key:?} read too early");
             drop(near);
             self.files.relocate(&relocation, &view, key, id);
         }
         let session = &mut self.sessions[number];
         let causes = std::mem::replace(&mut session.causes, vec![id]);
         for cause in causes.iter().map(|&cause| self.history.ops[cause].key) {
-            assert!(cause < key, "order: {key:?} sorts before its cause {cause:?}");
+            require!(cause < key, "order: {key:?} sorts before its cause {cause:?}");
         }
-        assert!(session.above < key.time, "order: {key:?} sorts before what was published when it opened");
+        require!(session.above < key.time, "order: {key:?} sorts before what was published when it opened");
         session.last_time = op.time;
         self.history.by_key.insert(key, id);
         let (seq, attempts, leans) =
@@ -258,9 +258,13 @@ impl Oracle {
             returned: None,
         };
         self.history.ops.push(op);
+        self.tell(|| format!("session {number} sends op {id}: {}", self.effects_of(id)));
     }
 
     pub fn received(&mut self, session: SessionNumber, reply: &Reply) {
+        if matches!(reply, Reply::Refused { .. } | Reply::Rejected(_)) {
+            self.tell(|| format!("session {session} is told {reply:?}"));
+        }
         match reply {
             Reply::Refused { seq, elsewhere: false, error } => {
                 let later = self.history.ops.iter_mut().filter(|op| op.session == session && op.seq >= *seq);
@@ -278,7 +282,7 @@ impl Oracle {
             Reply::Rejected(error @ Error::Ended(_)) => {
                 self.checks.count("sessions ended by a loss");
                 let lost = self.disks.has_lost_one(self.sessions[session].site);
-                assert!(
+                require!(
                     lost || self.has_outrun_a_retired_site(session),
                     "available: its site has all its disks, yet {error}"
                 );
@@ -292,15 +296,16 @@ impl Oracle {
         let (key, site) =
             (OrderKey { time, session: self.sessions[session].id }, self.sessions[session].site);
         let id = self.history.by_key.get(&key).copied();
+        id.inspect(|id| self.tell(|| format!("op {id} returns {result:?}")));
         if result.is_ok() {
             self.checks.count("writes");
             let attempts = id.iter().flat_map(|&id| &self.history.ops[id].attempts).filter(|it| it.complete);
             let places: Vec<_> = attempts.map(|attempt| attempt.last).collect();
             let safe = places.into_iter().any(|place| self.is_sealed(site, place.lane, place.end));
-            assert!(safe, "two machines: the write {key:?} returned before it was synced on two");
+            require!(safe, "two machines: the write {key:?} returned before it was synced on two");
             self.sessions[session].own.extend(id);
             let beaten = self.time_to_beat(site, began);
-            assert!(
+            require!(
                 beaten < Some(time),
                 "order: {key:?} loses to {beaten:?}, published a second before it started"
             );
@@ -314,7 +319,7 @@ impl Oracle {
         } else if let (Err(Error::NoSpace(_) | Error::OverQuota(_)), Some(op)) =
             (result, id.map(|id| &mut self.history.ops[id]))
         {
-            assert!(op.attempts.is_empty(), "refusal: {key:?} is stored, and its caller was told otherwise");
+            require!(op.attempts.is_empty(), "refusal: {key:?} is stored, and its caller was told otherwise");
             op.void = true;
         }
     }
@@ -363,6 +368,7 @@ impl Oracle {
     pub fn flushed(&mut self, session: SessionNumber, past: &Past) {
         self.checks.count("flushes");
         let ops = self.history.causal_past(past.ops.iter().copied());
+        self.tell(|| format!("session {session} has flushed ops {:?} and their causes", past.ops));
         self.note_flushed(self.sessions[session].site, &ops, past.taken);
         self.check_early_flush(session, &ops);
     }
@@ -411,7 +417,7 @@ impl Oracle {
             let since = asked.saturating_sub(STATUS_SLACK);
             let lacking = self.accountable(since, None).into_iter().find(|&op| !shown.has(op));
             let lacking = lacking.map(|op| self.history.ops[op].key);
-            assert!(lacking.is_none(), "status: {lacking:?} is not visible, yet {status:?}");
+            require!(lacking.is_none(), "status: {lacking:?} is not visible, yet {status:?}");
         }
     }
 }

@@ -59,7 +59,7 @@ impl Oracle {
 
     pub(super) fn check_window(&self, node: NodeId, floor: &Cut) {
         for old in self.old_cuts() {
-            assert!(old.covers(floor), "freed: {node} has {floor:?}, and a window ago a site had {old:?}");
+            require!(old.covers(floor), "freed: {node} has {floor:?}, and a window ago a site had {old:?}");
         }
     }
 
@@ -87,7 +87,7 @@ impl Oracle {
             if !record.lost && (self.is_timely(id) || !(op.leans || is_stuck())) {
                 let [live, still] = [&floor, &unlost].map(|shown| self.live_blocks(id, record, shown));
                 let needed = live.into_iter().find(|it| is_hit(it) && still.contains(it));
-                assert_eq!(needed, None, "freed: {node} has freed what its floor leaves of {:?}", op.key);
+                require_eq!(needed, None, "freed: {node} has freed what its floor leaves of {:?}", op.key);
             }
         }
     }

@@ -7,6 +7,7 @@ use plait_model::{Cut, CutName, NodeId, SiteId, View};
 use plait_protocol::wire::round::ToVoter;
 
 use super::history::{Op, OpSet};
+use super::story::cut_name;
 use super::{Oracle, Sight};
 
 impl Oracle {
@@ -17,7 +18,7 @@ impl Oracle {
         let named = names.clone().filter_map(|name| self.cuts.get(&name)).find(is_last);
         let cut = named.filter(|_| view.cut.retired != 0).unwrap_or(&view.cut);
         let agrees = view.cut.lanes.iter().all(|(lane, reach)| cut.lanes.get(lane) == Some(reach));
-        assert!(agrees, "same bytes: {view:?} is not short for {cut:?}");
+        require!(agrees, "same bytes: {view:?} is not short for {cut:?}");
         View { cut: cut.clone(), ahead: view.ahead.clone() }
     }
 
@@ -36,7 +37,7 @@ impl Oracle {
                 let mut left = attempt.records.iter().filter(|it| !it.lost && view.contains(it.at));
                 passed = true;
                 if !whole {
-                    assert!(left.next().is_none(), "atomic: {view:?} has only a part of {:?}", op.key);
+                    require!(left.next().is_none(), "atomic: {view:?} has only a part of {:?}", op.key);
                 } else if attempt.lost {
                     remnant.extend(left.map(|record| record.path.clone()));
                 } else {
@@ -67,10 +68,11 @@ impl Oracle {
         self.check_nothing_revoked_shows(cut);
         for (&lane, taken) in &cut.lanes {
             let sealed = self.is_sealed(site, lane, taken.upto);
-            assert!(
+            require!(
                 sealed,
                 "two machines: a cut of site {} takes {lane} to {}, unsealed",
-                site.0, taken.upto
+                site.0,
+                taken.upto
             );
         }
     }
@@ -81,6 +83,9 @@ impl Oracle {
         {
             let mut cut = base.map_or_else(Arc::default, |base| self.cuts[&base].clone());
             Arc::make_mut(&mut cut).join(change);
+            if base.is_none_or(|base| self.cuts[&base].lanes != cut.lanes) {
+                self.tell(|| format!("{cutter} proposes the cut {}", cut_name(&cut)));
+            }
             self.check_cut(cutter.site, &cut);
             self.check_nothing_freed_comes_back(&cut);
             Arc::make_mut(self.newest.entry(cutter.site).or_default()).join(&cut);
@@ -98,7 +103,10 @@ impl Oracle {
 
     /// The cut at which a node serves sessions has changed.
     pub fn node_reads_at(&mut self, node: NodeId, old: Option<&Cut>, new: &Arc<Cut>) {
-        assert!(old.is_none_or(|old| new.covers(old)), "monotonic: {node} went from {old:?} back to {new:?}");
+        require!(
+            old.is_none_or(|old| new.covers(old)),
+            "monotonic: {node} went from {old:?} back to {new:?}"
+        );
         let mut names = new.terms.iter().map(|(&term, &round)| CutName { term, round });
         if !names.any(|name| self.cuts.get(&name) == Some(new)) {
             self.check_cut(node.site, new);

@@ -40,7 +40,7 @@ async fn change_cluster(stage: &Stage, node: NodeId) {
             if sim.drain(node).await {
                 let world = sim.world();
                 let last = world.only_on(node).filter(|_| !world.oracle.has_been_damaged_since(began));
-                assert_eq!(last, None, "status: {node} is drained, yet has the last copy");
+                require_eq!(last, None, "status: {node} is drained, yet has the last copy");
             }
             count("drained node removed");
             sim.set_state(node, MemberState::Removed).await;

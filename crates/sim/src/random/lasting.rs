@@ -53,7 +53,7 @@ pub async fn run(sim: &Sim) {
     sim.hand_around(&nodes).await;
     let began = sim.now();
     sim.hand_around(&nodes).await;
-    assert!(sim.now() < began + STEADY, "progress: a hand-off took {:?} with {fault}", sim.now() - began);
+    require!(sim.now() < began + STEADY, "progress: a hand-off took {:?} with {fault}", sim.now() - began);
 }
 
 /// Removes from `sites` one that the fault cuts off.

@@ -198,7 +198,7 @@ impl Leasers {
         for append in self.appends.borrow().iter().filter(|append| is_due(append)) {
             let has_it = holder.cache.borrow()[append.dir].1.as_ref().is_none_or(|data| append.is_in(data));
             let (op, began) = append.op;
-            assert!(
+            require!(
                 has_it || self.sim.world().oracle.may_have_lost(op, began),
                 "read leases: a cache {flaw}, of the append of {began:?}"
             );

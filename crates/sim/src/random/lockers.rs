@@ -112,7 +112,7 @@ impl Lockers {
         client.session.unlock(key(), Vec::new()).await?;
         let Some(read) = read else { return Ok(true) };
         for turn in self.turns.borrow().iter().filter(|it| it.acknowledged < began && !it.is_in(&read)) {
-            assert!(
+            require!(
                 self.may_have_lost(turn.op),
                 "locks: a reader missed the turn of {:?}",
                 turn.acknowledged
@@ -140,7 +140,7 @@ impl Lockers {
         let turn = Turn { read, appended, op, acknowledged: sim.now() };
         for other in self.turns.borrow().iter().filter(|it| !it.is_in(&turn.read) && !turn.is_in(&it.read)) {
             let is_excused = self.may_have_lost(other.op) || self.may_have_lost(op);
-            assert!(is_excused, "locks: this turn and that of {:?} missed each other", other.acknowledged);
+            require!(is_excused, "locks: this turn and that of {:?} missed each other", other.acknowledged);
         }
         self.turns.borrow_mut().push(turn);
         sim.world().oracle.checks.count("turns at a lock");
@@ -153,7 +153,7 @@ impl Lockers {
         let claim = match client.session.claim(&name).await {
             Err(Error::Exists(_)) => {
                 let is_shown = client.get(&name).await?.is_some();
-                assert!(is_shown, "locks: {name} existed, and then did not show");
+                require!(is_shown, "locks: {name} existed, and then did not show");
                 return Ok(());
             }
             claim => claim?,
@@ -164,7 +164,7 @@ impl Lockers {
         let op = (sim.world().oracle.last_write(client.number), began);
         claim.release().await?;
         for &(_, other) in self.created.borrow().iter().filter(|(other, _)| *other == name) {
-            assert!(self.may_have_lost(other) || self.may_have_lost(op), "locks: {name} was created twice");
+            require!(self.may_have_lost(other) || self.may_have_lost(op), "locks: {name} was created twice");
         }
         self.created.borrow_mut().push((name, op));
         sim.world().oracle.checks.count("exclusive creations");

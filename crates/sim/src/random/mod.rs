@@ -126,5 +126,5 @@ pub fn run(seed: u64, trace: Trace) -> Record {
 }
 
 pub fn how_to_replay(seed: u64) -> String {
-    format!("replay it with a trace: cargo run --release -p plait-sim -- replay {seed}")
+    format!("replay it with a trace: cargo run --release -p plait-sim -- replay --story {seed}")
 }

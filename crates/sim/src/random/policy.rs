@@ -111,7 +111,7 @@ pub async fn quota_is_exact(sim: &Sim) {
     for home in nodes.into_iter().take(4) {
         let (client, _) = counted(sim, home).await;
         let results = [client.put("fits", "four").await, client.put("over", "1").await];
-        assert!(matches!(results, [Ok(()), Err(Error::OverQuota(_))]), "quota: {results:?} at {home}");
+        require!(matches!(results, [Ok(()), Err(Error::OverQuota(_))]), "quota: {results:?} at {home}");
         client.rename("fits", "moved").await.expect("quota: a rename needs no room");
         client.write("moved", Effect::Delete).await.expect("quota: a delete needs no room");
         client.session.close().await.expect("available");

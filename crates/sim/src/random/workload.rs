@@ -46,7 +46,7 @@ pub async fn act(stage: Rc<Stage>) {
                 select(pin!(actor.run()), pin!(second_thread)).await;
             }
             Err(Error::Denied(_)) if stage.is_revoked(&user) => sim.sleep(ms(20)).await,
-            Err(error) => assert!(
+            Err(error) => require!(
                 sim.may_fail_to_write(beside, began),
                 "available: no session beside {beside}: {error}"
             ),
@@ -96,10 +96,10 @@ impl Actor {
                 }
                 Err(Error::OverQuota(_)) if stage.guarded => {}
                 Err(error @ Error::NoSpace(_)) => {
-                    assert!(has_held(Excuse::Full(site)), "available: a call at {site:?} failed: {error}");
+                    require!(has_held(Excuse::Full(site)), "available: a call at {site:?} failed: {error}");
                 }
                 Err(error @ Error::Unavailable(_)) => {
-                    assert!(
+                    require!(
                         may_fail || client.was_stopped_since(began),
                         "available: a call beside {} failed: {error}",
                         client.beside
@@ -111,7 +111,7 @@ impl Actor {
                         [Excuse::Leases(site), Excuse::Blind(site), Excuse::Severed(client.beside)]
                             .map(|excuse| sim.world().oracle.has_held(excuse, leased));
                     let is_gone = sim.world().oracle.is_destroyed(site);
-                    assert!(
+                    require!(
                         client.was_stopped_since(leased) || is_cut_off.contains(&true) || is_gone,
                         "lease: {error}"
                     );
@@ -255,7 +255,7 @@ impl Actor {
         let result = join_all(queued).await.into_iter().collect();
         if let Err(error @ Error::Unavailable(_)) = &result {
             // Not even an early session's writes need another site.
-            assert!(
+            require!(
                 self.client.may_fail_to_write(began) || self.client.was_stopped_since(began),
                 "available: a write failed: {error}"
             );

@@ -108,6 +108,7 @@ impl World {
 
     /// A snapshot of its file system, which no node can tell from the disk itself.
     pub fn image(&self, node: NodeId) -> Disk {
+        self.oracle.tell(|| format!("{node} is backed up"));
         let mut disk = self.hosts[&node].disk.clone();
         disk.unsynced.clear();
         disk

@@ -33,8 +33,8 @@ use self::host::Host;
 use self::net::Net;
 pub use self::net::Scope;
 use self::stranded::Isolation;
-pub use self::trace::Trace;
 use self::trace::Tracer;
+pub use self::trace::{Trace, print_line};
 use self::traffic::Traffic;
 use crate::Shape;
 use crate::Tally;
@@ -109,6 +109,7 @@ impl World {
             tracer: Tracer::new(trace),
         };
         (world.oracle.space.window, world.oracle.space.history) = (retention, history);
+        world.oracle.tells_its_story = trace.prints();
         world.configure(topology);
         world
     }
@@ -185,6 +186,11 @@ impl World {
     /// Adds a line to the trace.
     pub fn note(&mut self, what: std::fmt::Arguments<'_>) {
         self.tracer.line(self.agenda.now(), what);
+    }
+
+    /// The same for one that the story leaves out.
+    pub(crate) fn detail(&mut self, what: std::fmt::Arguments<'_>) {
+        self.tracer.detail(self.agenda.now(), what);
     }
 
     pub(crate) fn digest(&self) -> u64 {

@@ -8,14 +8,27 @@ use plait_protocol::Now;
 use rustc_hash::FxHasher;
 
 /// Longer lines are printed in part, and hashed whole.
-const LONGEST_LINE: usize = 1500;
+const LONGEST_LINE: usize = 6000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Trace {
     Off,
     /// Only hash the lines.
     Digest,
+    /// Print only faults, the operator's acts, and what becomes of operations and cuts.
+    Story,
     Print,
+}
+
+impl Trace {
+    pub(crate) fn prints(self) -> bool {
+        matches!(self, Self::Story | Self::Print)
+    }
+}
+
+pub fn print_line(now: Now, what: fmt::Arguments<'_>) {
+    let line = format!("{:.6} {what}", now.as_secs_f64());
+    _ = writeln!(std::io::stdout(), "{}", &line[..line.floor_char_boundary(LONGEST_LINE)]);
 }
 
 pub struct Tracer {
@@ -29,13 +42,17 @@ impl Tracer {
     }
 
     pub fn line(&mut self, now: Now, what: fmt::Arguments<'_>) {
-        if self.mode == Trace::Off {
-            return;
+        match self.mode {
+            Trace::Off => {}
+            Trace::Digest => format!("{:.6} {what}", now.as_secs_f64()).hash(&mut self.hasher),
+            Trace::Story | Trace::Print => print_line(now, what),
         }
-        let line = format!("{:.6} {what}", now.as_secs_f64());
-        line.hash(&mut self.hasher);
-        if self.mode == Trace::Print {
-            _ = writeln!(std::io::stdout(), "{}", &line[..line.floor_char_boundary(LONGEST_LINE)]);
+    }
+
+    /// A line that the story leaves out.
+    pub fn detail(&mut self, now: Now, what: fmt::Arguments<'_>) {
+        if self.mode != Trace::Story {
+            self.line(now, what);
         }
     }
 
