@@ -1,0 +1,16 @@
+# `retire` destroys the only copy of a void write, if the other site was once full
+
+**Found by.** An independent test of the operator's tools.
+
+**How it showed.** Brisk was full when a synced append at Arden turned out void. The job's file was then written anew. Brisk got room again, said "caught up" and passed
+`health --strict`. `plait admin retire arden` succeeded without `--force`, and `plait lost --get` then gave 3 MiB of zeros and "data lost". The manual says that lost writes
+ship to every site and stay until they are dismissed, and that `retire` first checks that no data goes with the site. It takes one full site, at any earlier time.
+2 of 2 runs failed, and 0 of 2 in which Brisk was never full.
+
+**Cause.** By reading: once the floor has passed the new file, the void write's blocks are only archived. Holders keep such blocks, and a site that took the record
+without its data never seeks them. `Holdings::copies` in `crates/model/src/status/inventory.rs` counts that batch as a whole copy, so `proof::retirement` passes.
+`place` uses the same proof before a site deletes its copies, and the loss of Arden would have the same result. Versions that only Arden's history has go the same way.
+
+**Fix.** Open. Not tried. Copy out all that `plait lost` lists before you retire a site or take it away from a container.
+
+**Test.** `tests/faults/operator/retire_spares_a_void_write_that_a_full_site_took.py`.
