@@ -4,6 +4,7 @@
 //! [`Error::LockLost`] if not. Callers within one session do not exclude each other from such a lock.
 
 mod claims;
+mod looking;
 mod trees;
 
 use futures::TryFutureExt;
@@ -19,6 +20,7 @@ use tokio::sync::oneshot;
 
 pub use self::claims::Claim;
 pub(crate) use self::claims::Wants;
+pub use self::looking::Hold;
 pub(crate) use self::trees::Trees;
 use crate::port::{self, Calling, Machine, unexpected};
 use crate::{Result, Session};
@@ -128,17 +130,17 @@ impl Session {
 
     /// Lets [`Self::await_announced`] find the writes so far under this path. Releasing a [`Claim`] does that too.
     pub fn announce(&self, path: &Path) -> impl Future<Output = Result<()>> + use<> {
-        self.tell(path, Notice::AfterWrites).map_ok(drop)
+        self.tell(LockKey::new(LockKind::Name, path), Notice::AfterWrites).map_ok(drop)
     }
 
     /// Likewise for the writes that are acknowledged. It waits for no others.
     pub fn announce_acknowledged(&self, path: &Path) -> impl Future<Output = Result<()>> + use<> {
-        self.tell(path, Notice::Now).map_ok(drop)
+        self.tell(LockKey::new(LockKind::Name, path), Notice::Now).map_ok(drop)
     }
 
-    fn tell(&self, path: &Path, notice: Notice) -> impl Future<Output = Result<Outcome>> + use<> {
+    fn tell(&self, key: LockKey, notice: Notice) -> impl Future<Output = Result<Outcome>> + use<> {
         let (session, (waiter, awaited)) = (self.clone(), oneshot::channel());
-        let (key, deadline) = (LockKey::new(LockKind::Name, path), self.deadline());
+        let deadline = self.deadline();
         self.port().act(|machine, now| machine.announce(now, key, notice, deadline, waiter));
         async move { port::outcome(awaited.await).inspect(|_| drop(session)) }
     }
@@ -151,7 +153,7 @@ impl Session {
         loop {
             let response = if !announces {
                 self.call(Call::Lock(LockCall::Test(key, Span::IN_PLACE))).await?
-            } else if let Outcome::Response(response) = self.tell(name, Notice::Testing).await? {
+            } else if let Outcome::Response(response) = self.tell(key, Notice::Testing).await? {
                 *response
             } else {
                 return Err(unexpected());
@@ -205,7 +207,7 @@ impl Session {
 
     /// Makes later views have the writes at and below `top`. Unlike [`Self::await_site`] it does without a minority of
     /// nodes that is down, so they may lack a write from before those went.
-    pub(crate) async fn await_tree(&self, top: &Path) -> Result<()> {
+    pub async fn await_tree(&self, top: &Path) -> Result<()> {
         self.port().drain(self.0.timeout).await?;
         let key = LockKey::new(LockKind::Tree, top);
         self.call(Call::Lock(LockCall::Look(key, Tellers::NotEarly))).await.map(drop)

@@ -115,13 +115,22 @@ impl Reader {
         if self.is_fixed() || self.seen.is_some() {
             return read(self.clone()).await;
         } else if !self.session.is_early() {
-            let seen = Arc::default();
-            let result = read(Self { seen: Some(Arc::clone(&seen)), ..self.clone() }).await;
-            if seen.lock().unwrap_or_else(PoisonError::into_inner).is_sorted_by(|one, next| one == next) {
+            let (result, views) = self.noting_views(&read).await;
+            if views.is_sorted_by(|one, next| one == next) {
                 return result;
             }
         }
         read(self.fixed().await?).await
+    }
+
+    /// Also gives the view that each response came from.
+    pub(crate) async fn noting_views<F: Future>(
+        &self,
+        read: impl FnOnce(Self) -> F,
+    ) -> (F::Output, Vec<ViewName>) {
+        let seen = Arc::default();
+        let result = read(Self { seen: Some(Arc::clone(&seen)), ..self.clone() }).await;
+        (result, std::mem::take(&mut seen.lock().unwrap_or_else(PoisonError::into_inner)))
     }
 
     /// Asks about `paths` a page at a time, all at one view.

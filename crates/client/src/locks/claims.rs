@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use plait_model::{Attrs, Cut, CutName, Path, path};
 use plait_protocol::session::Notice;
 use plait_protocol::wire::client::{At, Call, Read, Response, Value};
@@ -20,7 +20,7 @@ use super::trees::{Share, Whole};
 use super::{are_covered, contended, lock_result};
 use crate::port::{Machine, unexpected};
 use crate::read_leases::Recalled;
-use crate::{Result, Session};
+use crate::{Reader, Result, Session};
 
 /// The locks that a change of name needs, in the order in which everybody waits for them.
 #[derive(Default)]
@@ -66,8 +66,16 @@ struct Name {
     span: Span,
 }
 
+impl Name {
+    fn new(session: Session, key: LockKey, span: Span) -> Self {
+        session.0.trees.add_claimer(key);
+        Self { session, grant: Grant { key, version: 0 }, span }
+    }
+}
+
 impl Drop for Name {
     fn drop(&mut self) {
+        self.session.0.trees.remove_claimer(self.grant.key);
         if self.session.port().inspect(|machine| machine.holds(self.grant)) {
             drop(self.session.unlock(self.grant.key, Vec::new()));
         }
@@ -87,7 +95,8 @@ impl Part {
         match kind {
             LockKind::Tree if span.exclusive => Self::Whole(Whole::new(session, key)),
             LockKind::Tree => Self::Share(Share::new(session, key)),
-            _ => Self::Name(Name { session, grant: Grant { key, version: 0 }, span }),
+            _ if span == Span::SHARED_NAME => Self::Share(Share::new(session, key)),
+            _ => Self::Name(Name::new(session, key, span)),
         }
     }
 
@@ -121,13 +130,13 @@ impl Drop for Pass {
     }
 }
 
-/// The right to change some names, which no other session of the site has meanwhile. Writes to them fail if it is lost.
+/// The right to change some names. Its [`Hold`](super::Hold) says whom it keeps out, and whether writes fail if it is lost.
 /// Dropping this gives it up, once the writes so far are acknowledged.
 pub struct Claim {
     parts: Vec<Part>,
     enough: Vec<CutName>,
     is_news: bool,
-    pass: Option<Pass>,
+    passes: Vec<Pass>,
 }
 
 impl Claim {
@@ -138,18 +147,20 @@ impl Claim {
 
     /// Keeps the same directories in place. Meanwhile the session's other claims below them seldom need to ask for that.
     pub fn shares(&self) -> Self {
-        let share = |part: &Part| {
-            if let Part::Share(share) = part { Some(Part::Share(share.duplicate())) } else { None }
+        let share = |part: &Part| match part {
+            Part::Share(share) if !share.is_of_name() => Some(Part::Share(share.duplicate())),
+            _ => None,
         };
         Self {
             parts: self.parts.iter().filter_map(share).collect(),
             enough: Vec::new(),
             is_news: false,
-            pass: None,
+            passes: Vec::new(),
         }
     }
 
-    /// Succeeds only if nobody else has had the right in the meantime. The claim of one name also does if its change stands.
+    /// Succeeds only if nobody else has had the right in the meantime. The sole claim of one name also does if its change
+    /// stands. Any other that was lost has its names announced, and fails with [`Error::LockLost`].
     pub async fn release(self) -> Result<()> {
         self.end(Notice::AfterWrites).await
     }
@@ -159,21 +170,30 @@ impl Claim {
         self.end(Notice::Now).await
     }
 
-    /// Likewise for the claim of a file's name, and it [recalls](Session::recall) that.
+    /// Likewise for the claim of files' names, and it [recalls](Session::recall) those.
     pub async fn finish(self) -> Result<()> {
         let changed = Recalled { is_dir: false, is_moved: true };
-        let recalling = self.pass.as_ref().map(|Pass(session, path)| session.recall(path, None, changed));
+        let recalling: Vec<_> =
+            self.passes.iter().map(|Pass(session, path)| session.recall(path, None, changed)).collect();
         self.release_acknowledged().await?;
-        futures::future::OptionFuture::from(recalling).await.unwrap_or(Ok(()))
+        try_join_all(recalling).await.map(drop)
     }
 
     async fn end(self, notice: Notice) -> Result<()> {
         let creates =
             self.parts.iter().any(|it| matches!(it, Part::Name(name) if name.span == Span::whole(true)));
+        let is_shared = self.parts.iter().any(|it| matches!(it, Part::Share(share) if share.is_of_name()));
         let released =
             join_all(self.parts.into_iter().map(|part| part.release(notice)).collect::<Vec<_>>()).await;
-        match (released.into_iter().collect(), &self.pass) {
-            (Err(Error::LockLost), Some(Pass(session, path))) => session.confirm_change(path, creates).await,
+        match (released.into_iter().collect(), &self.passes[..]) {
+            (Err(Error::LockLost), [Pass(session, path)]) if !is_shared => {
+                session.confirm_change(path, creates).await
+            }
+            (Err(Error::LockLost), passes) => {
+                let announcing: Vec<_> =
+                    passes.iter().map(|Pass(session, path)| session.announce(path)).collect();
+                try_join_all(announcing).await.and(Err(Error::LockLost))
+            }
             (released, _) => released,
         }
     }
@@ -183,9 +203,9 @@ impl Claim {
         self.enough.iter().all(|&name| cut.covers_name(name))
     }
 
-    fn for_writes_to(mut self, session: &Session, name: &Path) -> Self {
+    pub(super) fn for_writes_to(mut self, session: &Session, name: &Path) -> Self {
         session.0.gate.add_claimed(name.clone());
-        self.pass = Some(Pass(session.clone(), name.clone()));
+        self.passes.push(Pass(session.clone(), name.clone()));
         self
     }
 
@@ -226,7 +246,7 @@ impl Session {
     ) -> Result<(Claim, T)> {
         let (deadline, marks) =
             (self.port().now().saturating_add(timeout), self.port().inspect(Machine::marks));
-        let mut claim = Claim { parts: Vec::new(), enough: Vec::new(), is_news: false, pass: None };
+        let mut claim = Claim { parts: Vec::new(), enough: Vec::new(), is_news: false, passes: Vec::new() };
         let (mut busy, mut attempts) = (None, 0);
         loop {
             let rest = wants.iter().skip(claim.parts.len()).map(|(lock, &span)| Part::new(self, lock, span));
@@ -284,25 +304,11 @@ impl Session {
     }
 
     async fn claim_vacant(&self, path: &Path, span: Span) -> Result<Claim> {
-        self.check_writable()?;
-        let look = || async {
-            let read = Read::Stat(vec![path.clone()]);
-            match self.call(Call::Read { at: At::Latest, read }).await? {
-                Response { value: Value::Stats(stats), mark, .. } if matches!(stats[..], [None]) => Ok(mark),
-                Response { value: Value::Stats(_), .. } => Err(Error::Exists(path.clone())),
-                _ => Err(unexpected()),
-            }
+        let look = |view: Reader| async move {
+            let found = view.stat_many([path]).await?.pop().flatten();
+            found.map_or(Ok(()), |_| Err(Error::Exists(path.clone())))
         };
-        // The look does not wait for the grant, since its cut is nearly always late enough.
-        let wants = Wants::default().name(path, span);
-        let moves = self.0.trees.moves();
-        let (claim, looked_at) = self.acquire_beside(wants, self.0.timeout, look).await?;
-        // A share may have been asked for after the look, and after a directory's rename by this session.
-        let looked_at = looked_at.filter(|_| self.0.trees.moves() == moves);
-        if !claim.is_covered_by(looked_at.as_slice()) {
-            look().await?;
-        }
-        Ok(claim)
+        Ok(self.acquire_and_look(Wants::default().name(path, span), look).await?.0)
     }
 
     /// Like [`Self::claim`], whatever is at the path. Later views have what earlier holders put there, as far as the

@@ -1,4 +1,4 @@
-//! The lock on all names below a directory.
+//! The locks that a session's callers can share: that on all names below a directory, and that on one name.
 //!
 //! The site knows one hold for each session, so the session's callers settle among themselves who has it. Those who
 //! share it also share the questions to its voter group.
@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use plait_model::CutName;
 use plait_protocol::Now;
 use plait_protocol::session::Notice;
-use plait_protocol::wire::locks::{LEASE, LockKey, Span};
+use plait_protocol::wire::locks::{LEASE, LockKey, LockKind, Span};
 use tokio::sync::Notify;
 
 use super::claims::{Granted, granted};
@@ -42,12 +42,23 @@ struct Use {
     has_open_writes: bool,
     /// A caller has it alone, or waits to.
     is_wanted_whole: bool,
+    /// The callers who have a name alone, or wait to. They take turns by themselves.
+    claimers: u32,
 }
 
 impl Trees {
     /// How often a caller has had a tree alone.
     pub fn moves(&self) -> u64 {
         self.moves.load(SeqCst)
+    }
+
+    /// Keeps new sharers from a name, until as many calls of [`Self::remove_claimer`] have followed.
+    pub(super) fn add_claimer(&self, key: LockKey) {
+        self.change(key, |shared| shared.claimers += 1);
+    }
+
+    pub(super) fn remove_claimer(&self, key: LockKey) {
+        self.change(key, |shared| shared.claimers -= 1);
     }
 
     fn uses(&self) -> MutexGuard<'_, BTreeMap<LockKey, Use>> {
@@ -58,7 +69,7 @@ impl Trees {
         let mut uses = self.uses();
         let entry = uses.entry(key).or_default();
         let result = change(entry);
-        if entry.sharers == 0 && !entry.is_wanted_whole {
+        if entry.sharers == 0 && entry.claimers == 0 && !entry.is_wanted_whole {
             uses.remove(&key);
         }
         result
@@ -85,6 +96,14 @@ impl Share {
         Self { session, key, since: None, is_asking: false }
     }
 
+    pub fn is_of_name(&self) -> bool {
+        self.key.kind == LockKind::Name
+    }
+
+    fn span(&self) -> Span {
+        if self.is_of_name() { Span::SHARED_NAME } else { Span::whole(false) }
+    }
+
     /// Another part in the hold that this one has been granted.
     pub fn duplicate(&self) -> Self {
         self.session.0.trees.change(self.key, |shared| shared.sharers += u32::from(self.since.is_some()));
@@ -93,16 +112,18 @@ impl Share {
 
     pub async fn attempt(&mut self, deadline: Now) -> Result<Granted> {
         let (session, key) = (self.session.clone(), self.key);
-        let trees = &session.0.trees;
+        let (trees, mut may_ask) = (&session.0.trees, true);
         loop {
             let answered = trees.answered.notified();
-            match trees.change(key, |shared| self.step(shared)) {
+            match trees.change(key, |shared| self.step(shared, may_ask)) {
                 Step::Done(granted) => return Ok(granted),
                 Step::Ask => break,
                 Step::AwaitAnswer => answered.await,
             }
+            // Another caller may have had the name meanwhile, and a look beside this attempt would lack its write.
+            may_ask = !self.is_of_name();
         }
-        let answer = granted(session.attempt(key, Span::whole(false), deadline).0.await);
+        let answer = granted(session.attempt(key, self.span(), deadline).0.await);
         if let Ok(Some(enough)) = &answer {
             trees.change(key, |shared| {
                 shared.granted = Some((session.port().now(), enough.clone()));
@@ -114,14 +135,15 @@ impl Share {
         answer
     }
 
-    fn step(&mut self, shared: &mut Use) -> Step {
+    fn step(&mut self, shared: &mut Use, may_ask: bool) -> Step {
         let now = self.session.port().now();
         let step = match &shared.granted {
-            _ if shared.is_wanted_whole => return Step::Done(None),
+            _ if shared.is_wanted_whole || shared.claimers > 0 => return Step::Done(None),
             Some((at, enough)) if now < *at + JOIN_FOR && self.session.check_lock(self.key).is_ok() => {
                 Step::Done(Some(enough.clone()))
             }
             _ if shared.is_asking => return Step::AwaitAnswer,
+            _ if !may_ask => return Step::Done(None),
             _ => {
                 (shared.is_asking, self.is_asking) = (true, true);
                 Step::Ask
@@ -156,6 +178,14 @@ impl Share {
     /// Fails if the lock has been lost.
     pub fn release(mut self, notice: Notice) -> BoxFuture<'static, Result<()>> {
         let (session, key, since) = (self.session.clone(), self.key, self.since.unwrap_or_default());
+        if self.is_of_name() {
+            // Like any claim of a name, it ends only once the voter group knows where its writes are.
+            if let Some(unlocking) = self.leave(notice) {
+                return unlocking.boxed();
+            }
+            let checked = session.check_lock(key);
+            return session.tell(key, notice).map(|told| told.and(checked)).boxed();
+        }
         // Nobody can have ended a younger one.
         let young_until = since + LEASE / 10;
         if notice == Notice::Now && session.port().now() < young_until {

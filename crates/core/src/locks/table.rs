@@ -18,6 +18,10 @@ const MOST_HOLDS: usize = 4 << 20;
 /// Expired holds stay, to refuse their sessions however late they come back, until there are this many.
 const MOST_EXPIRED: usize = 1 << 16;
 const MOST_CONFLICTS: usize = 16;
+/// Once the sharers of a name have been in the way of this many wants in a row, no more are let in for a while. That is
+/// longer than a waiter pauses between its first attempts.
+const MOST_REFUSALS: u32 = 3;
+const SHARERS_YIELD: Duration = ms(100);
 
 struct Entry {
     hold: Hold,
@@ -35,6 +39,8 @@ pub struct Table {
     passing: BTreeSet<(LockId, SessionId)>,
     /// Those on trees that are more than a share. Sharers need look at no others, however many they are.
     movers: BTreeSet<(LockId, SessionId)>,
+    /// For each name, how many wants in a row its sharers have been in the way of, and when they last were.
+    refusals: BTreeMap<LockId, (u32, Now)>,
     /// The time for which the node has run. A pause of its own expires nobody.
     pub clock: Now,
     /// The number of the next read barrier to begin, of the last that has ended, and of the last that is needed.
@@ -243,6 +249,9 @@ impl Table {
             Some(want) => self.judge(lock, session, want),
             None => Verdict::Yes(Handover::default()),
         };
+        if lock.0 == LockKind::Name && want.is_some_and(|want| want.exclusive) {
+            self.count_refusal(lock, &verdict);
+        }
         if is_new
             && granted.is_none()
             && wrote.is_none()
@@ -285,6 +294,21 @@ impl Table {
         verdict
     }
 
+    fn count_refusal(&mut self, name: LockId, verdict: &Verdict) {
+        match verdict {
+            Verdict::Conflicts(all) if all.iter().any(|held| held.span == Span::SHARED_NAME) => {
+                self.refusals.insert(name, (self.recent_refusals(name).saturating_add(1), self.clock));
+            }
+            Verdict::Yes(_) => _ = self.refusals.remove(&name),
+            _ => {}
+        }
+    }
+
+    fn recent_refusals(&self, name: LockId) -> u32 {
+        let recent = self.refusals.get(&name).filter(|(_, at)| self.clock <= *at + SHARERS_YIELD);
+        recent.map_or(0, |&(count, _)| count)
+    }
+
     fn judge(&self, lock: LockId, session: SessionId, want: Span) -> Verdict {
         let conflicts = self.conflicts(lock, session, want);
         if !conflicts.is_empty() {
@@ -293,6 +317,7 @@ impl Table {
         let all = || self.rivals(lock, want).map(|(_, entry)| entry);
         // A creation also stands for a look.
         if (self.misses_closes && (lock.0, want) == (LockKind::Name, Span::CREATION))
+            || (want == Span::SHARED_NAME && self.recent_refusals(lock) >= MOST_REFUSALS)
             || all().any(|entry| entry.is_unsettled(self.last_read_barrier))
         {
             return Verdict::NotYet;
@@ -414,6 +439,7 @@ impl Table {
             expired -= usize::from(is_excess);
             entry.hold.expired.is_some() && !is_excess
         });
+        self.refusals.retain(|_, (_, at)| self.clock <= *at + SHARERS_YIELD);
         self.movers.retain(|key| self.entries.contains_key(key));
         abandoned.into_iter().for_each(|key| self.lose_track(key));
     }

@@ -28,8 +28,8 @@ struct Holding {
     /// Whether the call with the present version asks for more.
     wants: bool,
     is_lost: bool,
-    /// It last asked for a [`Span::CREATION`].
-    is_creation: bool,
+    /// It last asked for a span of a name whose loss fails no write.
+    is_loose: bool,
     /// Its rename is queued, and gives it up without waiting for later writes. So those must not name it.
     is_spent: bool,
     /// Where its writes ended at its last release. A renewal may be the first that a voter hears of that.
@@ -129,7 +129,7 @@ impl<W> Locks<W> {
             let upwards: Vec<_> = [edit.path.clone()].into_iter().chain(above).collect();
             let names = upwards.iter().take(if is_rename { usize::MAX } else { 1 });
             let asks = |(_, claim): &(_, &Holding)| {
-                !claim.is_creation
+                !claim.is_loose
                     && !claim.is_spent
                     && (is_rename || claim.is_lost || time > claim.unasked_until)
             };
@@ -159,7 +159,7 @@ impl<W> Locks<W> {
             let holding = self
                 .holdings
                 .get(&key)
-                .filter(|holding| holding.since < seq && !holding.is_creation && !holding.is_spent)?;
+                .filter(|holding| holding.since < seq && !holding.is_loose && !holding.is_spent)?;
             Some(Grant { key, version: holding.granted? })
         };
         let Some(name) = grant(LockKey::new(LockKind::Name, path)) else { return Vec::new() };
@@ -248,7 +248,7 @@ impl<W> Session<W> {
         let (spans, of_file) = (held.len(), held.iter().filter(|span| span.of == want.of).count());
         // Another of its own callers has the name or the whole tree, or is giving that up.
         let is_taken = match key.kind {
-            LockKind::Name => spans > 0,
+            LockKind::Name => held.iter().any(|&span| (span, want) != (Span::SHARED_NAME, Span::SHARED_NAME)),
             LockKind::Tree => !want.exclusive && held.iter().any(|span| span.exclusive),
             LockKind::File | LockKind::Bytes => false,
         };
@@ -269,9 +269,12 @@ impl<W> Session<W> {
             _ => {
                 self.begin_waiting(now);
                 let clock = later(self.clock.0, now.saturating_sub(self.clock.1)).max(self.past.time());
-                let unasked_until = if key.kind == LockKind::Name { later(clock, UNASKED) } else { 0 };
+                // Those who share a name would push each other's times ever further ahead.
+                let is_sole_claim = key.kind == LockKind::Name && want != Span::SHARED_NAME;
+                let unasked_until = if is_sole_claim { later(clock, UNASKED) } else { 0 };
                 let holding = self.locks.revise(key);
-                (holding.unasked_until, holding.is_creation) = (unasked_until, want == Span::CREATION);
+                holding.unasked_until = unasked_until;
+                holding.is_loose = matches!(want, Span::CREATION | Span::SHARED_NAME);
                 (holding.wants, holding.is_spent, holding.due) = (true, false, now + RENEW_EVERY);
                 let is_early = self.is_early();
                 let telling =

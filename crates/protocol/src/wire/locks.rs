@@ -28,7 +28,7 @@ pub enum LockKind {
     File,
     /// As `fcntl` takes.
     Bytes,
-    /// Held while a path is created exclusively, removed or moved.
+    /// Held by one whose write to a path depends on what it finds there.
     Name,
     /// On all the names below a directory. It is shared by those who change one, and exclusive while the directory is
     /// moved, replaced or removed.
@@ -45,7 +45,9 @@ impl LockKind {
     pub fn tellers(self, want: Span) -> Tellers {
         match (self, want) {
             (Self::Tree, _) if want == Span::whole(true) => Tellers::All,
-            (Self::Tree, _) | (Self::Name, Span::PROMPT_RESERVATION | Span::CREATION) => Tellers::NotEarly,
+            (Self::Tree, _) | (Self::Name, Span::PROMPT_RESERVATION | Span::CREATION | Span::SHARED_NAME) => {
+                Tellers::NotEarly
+            }
             (Self::Name, Span::RESERVATION) => Tellers::All,
             _ => Tellers::Proven,
         }
@@ -103,6 +105,9 @@ impl Span {
     pub const PROMPT_RESERVATION: Self = Self::new(0, 2, true);
     /// Wanted of a name by one who makes a file there unless there is one. Its writes do not fail if it is lost.
     pub const CREATION: Self = Self::new(1, 1, true);
+    /// Wanted of a name by one who writes there beside others. It keeps every other claim away, and its writes do not
+    /// fail if it is lost.
+    pub const SHARED_NAME: Self = Self::new(1, 1, false);
     /// What a file's writer tests a name for. Any claim that may move or link the name is in its way.
     pub const IN_PLACE: Self = Self::new(0, 0, true);
     /// Wanted of a tree by one who waits to have it alone. It is granted beside shared holds, and keeps new ones away.

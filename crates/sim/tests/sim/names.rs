@@ -1,6 +1,7 @@
 //! Changes of name under claims, which are ordered with renames of the directories above.
 
 mod commits;
+mod looks;
 
 use futures::future::join;
 use plait_client::Error;

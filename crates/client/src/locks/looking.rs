@@ -1,0 +1,92 @@
+//! A write that depends on a look makes that look under its claim.
+
+use plait_model::Path;
+use plait_protocol::Error;
+use plait_protocol::wire::locks::Span;
+
+use super::{Claim, Wants};
+use crate::{Reader, Result, Session};
+
+/// How a claim holds a name. Each also keeps the directories above it in place, and all but the first keep out every other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    /// Beside any number of others who share the name, also in this session. No write fails if it is lost.
+    Shared,
+    /// It waits for no early session or absent node, and no write fails if it is lost.
+    Loose,
+    /// Likewise, but writes fail if it is lost.
+    Prompt,
+    /// It also waits for what early sessions have written there.
+    Reserved,
+    /// It also waits for an absent node that may know of an earlier holder. For making a name that must be new.
+    Exclusive,
+}
+
+impl Hold {
+    fn span(self) -> Span {
+        match self {
+            Self::Shared => Span::SHARED_NAME,
+            Self::Loose => Span::CREATION,
+            Self::Prompt => Span::PROMPT_RESERVATION,
+            Self::Reserved => Span::RESERVATION,
+            Self::Exclusive => Span::whole(true),
+        }
+    }
+}
+
+impl Session {
+    /// Claims all of `names`, and gives what `look` finds at one view with all that their earlier holders wrote. It may run
+    /// several times, and must read only through the reader that it is given.
+    ///
+    /// [`Error::Exists`] from `look` ends the wait for the claim, so that a crowd of losers need not take turns. Any other
+    /// error counts only from such a view. Plain writes claim nothing: to count those that have returned, call
+    /// [`Self::await_tree`] first.
+    pub async fn claim_and_look<T, F: Future<Output = Result<T>>>(
+        &self,
+        names: &[(Path, Hold)],
+        look: impl Fn(Reader) -> F,
+    ) -> Result<(Claim, T)> {
+        let wants = names.iter().fold(Wants::default(), |wants, (name, hold)| wants.name(name, hold.span()));
+        let (claim, found) = self.acquire_and_look(wants, look).await?;
+        Ok((names.iter().fold(claim, |claim, (name, _)| claim.for_writes_to(self, name)), found))
+    }
+
+    pub(super) async fn acquire_and_look<T, F: Future<Output = Result<T>>>(
+        &self,
+        wants: Wants,
+        look: impl Fn(Reader) -> F,
+    ) -> Result<(Claim, T)> {
+        self.check_writable()?;
+        // The look does not wait for the grant, since its cut is nearly always late enough.
+        let beside = || async {
+            match self.latest().noting_views(&look).await {
+                (Err(error @ Error::Exists(_)), _) => Err(error),
+                looked => Ok(looked),
+            }
+        };
+        let moves = self.0.trees.moves();
+        let (claim, (found, views)) = self.acquire_beside(wants, self.0.timeout, beside).await?;
+        let is_one_view =
+            views.len() == 1 || (!self.is_early() && views.is_sorted_by(|one, next| one == next));
+        let is_covered = views.first().is_some_and(|(mark, _)| claim.is_covered_by(mark.as_slice()));
+        // A share may have been asked for after the look, and after a directory's rename by this session.
+        let found = match is_one_view && is_covered && self.0.trees.moves() == moves {
+            true => found,
+            false => self.latest().at_one_view(&look).await,
+        };
+        match found {
+            Ok(found) => Ok((claim, found)),
+            Err(error) => Err(claim.give_up(error).await),
+        }
+    }
+}
+
+impl Claim {
+    /// Ends a claim whose holder fails with `error`. A drop would only queue the release, and the program may end next.
+    pub async fn give_up(self, error: Error) -> Error {
+        if !matches!(error, Error::Unavailable(_)) {
+            _ = self.release_acknowledged().await;
+        }
+        error
+    }
+}
