@@ -73,9 +73,16 @@ impl Root {
         move || is_at(device, &dir).then(|| call(&dir.join(OsStr::from_bytes(path.as_bytes()))))
     }
 
-    /// Has the kernel ask this mount for a file's attributes.
-    pub async fn stat(&self, path: &plait_client::Path) {
-        self.calls.run(self.on(path, |path| drop(path.symlink_metadata()))).await;
+    /// Has the kernel ask for a file's attributes. Gives the size that it has afterwards, unless it finds another inode.
+    pub async fn refresh_size(&self, path: &plait_client::Path, ino: u64) -> Option<u64> {
+        let refresh = |path: &Path| {
+            let file =
+                rustix::fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
+            let stat = |how| rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS);
+            stat(AtFlags::STATX_FORCE_SYNC).and_then(|_| stat(AtFlags::STATX_DONT_SYNC))
+        };
+        let found = self.calls.run_internal(None, self.on(path, refresh)).await??.ok()?;
+        (found.stx_ino == ino).then_some(found.stx_size)
     }
 
     /// Has the kernel look a name up with its directory locked. True if it has found the name free.

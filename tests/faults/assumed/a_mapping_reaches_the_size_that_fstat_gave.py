@@ -1,4 +1,3 @@
-# xfail
 """A reader follows a file that grows. It keeps the file open, and maps it anew at the size that `fstat` gives, as `mmap.mmap(fd, 0)` does.
 Between two passes a job in another mount appends to the file and closes it, and two seconds go by. The reader must get all bytes.
 In the control it calls `fstat` twice."""

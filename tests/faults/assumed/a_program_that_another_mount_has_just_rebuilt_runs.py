@@ -1,4 +1,3 @@
-# xfail
 """A job runs a program from a mount. Through another mount, a larger build is copied over that program, and closed. The job then runs it
 again, and must get the new build. The control mounts with --no-read-leases."""
 

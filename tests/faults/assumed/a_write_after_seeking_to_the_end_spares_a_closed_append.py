@@ -1,4 +1,3 @@
-# xfail
 """A program has a table open for update, and reads it through a mapping. While it is idle, a job in another mount appends rows and closes
 the file. Two seconds later the program seeks to the end and adds its own rows. All rows must be there.
 In the control it reads with `pread` and has no mapping."""

@@ -1,4 +1,3 @@
-# xfail
 """Two jobs, in two mounts, add records to one file. Each takes `flock`, seeks to the end, writes and unlocks. Beside each job, three
 readers keep opening the file and reading its start. Nobody maps it. Every record must be kept. The control has no readers."""
 

@@ -1,4 +1,3 @@
-# xfail
 """A mount has just read a file. Another mount appends to it, or writes it anew with more bytes, and closes it. Afterwards a program in
 the first mount opens the file, and copies it by `sendfile` until that returns 0. Either it calls `stat` before the `open`, or an idle
 reader has the file open. Nothing else goes on, and the copy must be the whole file. In the control it calls `fstat` after the `open`."""

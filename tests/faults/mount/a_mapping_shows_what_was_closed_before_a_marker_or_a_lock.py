@@ -1,4 +1,3 @@
-# xfail
 """Programs in two mounts of one site take turns to add one to a counter. The first has it mapped. The second uses `pwrite` and
 `close`, and then makes a marker, or gives up a `flock`. When the first has seen the marker, or has the lock, its mapping must
 show the new count. Two things go on beside that: someone removes an unrelated directory that the first program has open, and that

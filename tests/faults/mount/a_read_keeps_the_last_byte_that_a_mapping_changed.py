@@ -1,4 +1,3 @@
-# xfail
 """A program lengthens an open file to a page and one byte, maps it, and sets bit 0 of the last byte. Its child then sets bit 1
 whenever it finds that clear. The parent calls `read` for the first byte. The file must end with both bits, since nobody clears one.
 Control: nobody calls `read`."""

@@ -19,7 +19,7 @@ use plait_model::{OrderKey, SessionId, Time, incarnation};
 
 pub use self::directory::Anchor;
 use self::directory::Directory;
-use self::open::Open;
+pub use self::open::Open;
 pub use self::table::{Inodes, is_still_linked};
 use self::unconfirmed::Unconfirmed;
 use crate::backlog::{Edit, Target};

@@ -13,8 +13,10 @@ pub struct Open {
     writers: u32,
     /// How often someone else has been seen to start it over.
     takeovers: u64,
-    /// The size that the kernel most likely has.
+    /// The size that the kernel most likely has. Only `sizes` is sure.
     pub kernel_size: u64,
+    /// The size that the mount's own calls are bringing it.
+    pub due_size: Option<u64>,
     pub sizes: Sizes,
     pub version: Option<Arc<Version>>,
     /// A state of the file, and how many bytes its known holes have.

@@ -12,11 +12,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{InitFlags, KernelConfig, OpenFlags};
+use fuser::{FileHandle, InitFlags, KernelConfig, OpenFlags};
 use rustix::fs::OFlags;
 
 use crate::caller::Syscalls;
 use crate::calls::Calls;
+use crate::errors::Result;
 use crate::handles::Handles;
 use crate::interrupts::Interrupts;
 use crate::lease::Lease;
@@ -59,6 +60,10 @@ impl Kernel {
             files: Arc::default(),
             dirs: Arc::default(),
         }
+    }
+
+    fn file(&self, fh: FileHandle) -> Result<Arc<OpenFile>> {
+        self.files.get(fh).inspect(|file| file.note_request())
     }
 
     fn configure(&mut self, config: &mut KernelConfig) -> io::Result<()> {

@@ -11,12 +11,14 @@ use crate::replies::Answer;
 use crate::volume::{Keep, Node, OpenDir};
 
 impl Kernel {
-    /// Answers one of the mount's own calls with attributes that the kernel then drops.
+    /// Answers one of the mount's own calls with attributes that the kernel then drops, unless their size is due.
     fn answer_internal(&self, ino: Option<u64>, is_found: bool, reply: impl Answer<Node>) {
         let node = ino.filter(|_| self.can_revoke).and_then(|ino| self.volume.known_node(ino, is_found));
-        node.iter().for_each(|node| self.lease.revoke(INodeNo(node.ino)));
+        if let Some((node, false)) = &node {
+            self.lease.revoke(INodeNo(node.ino));
+        }
         // Most other errors make the kernel forget the name.
-        reply.answer(node.ok_or(Errno::ENOMEM), &self.attrs);
+        reply.answer(node.map(|(node, _)| node).ok_or(Errno::ENOMEM), &self.attrs);
     }
 
     pub(super) fn look_up(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -77,7 +79,7 @@ impl Kernel {
     pub(super) fn describe(&self, request: &Request, ino: INodeNo, fh: Option<FileHandle>, reply: ReplyAttr) {
         if self.volume.is_internal(request.pid()) {
             return self.answer_internal(Some(ino.0), false, reply);
-        } else if fh.is_some() {
+        } else if fh.is_some_and(|fh| self.file(fh).is_ok()) {
             // It comes from `lseek`, which holds the file's lock.
             self.volume.end_append(ino.0);
         }

@@ -96,7 +96,7 @@ impl Filesystem for Kernel {
     ) {
         let (mode, uid, gid) = (set.mode.map(|mode| mode.bits()), set.uid, set.gid);
         let mut changes = Changes { size: set.size, mode, mtime: set.mtime, ..Changes::default() };
-        let truncated = fh.filter(|_| set.size.is_some()).map(|fh| self.files.get(fh));
+        let truncated = fh.filter(|_| set.size.is_some()).map(|fh| self.file(fh));
         self.volume.end_append(ino.0);
         if set.size.is_some() {
             self.volume.begin_resizing(ino.0);
@@ -111,6 +111,7 @@ impl Filesystem for Kernel {
             let node = volume.setattr(ino.0, changes).await?;
             volume.outwait_access(&node.stat).await;
             volume.drop_older_holding(|dir| dir == ino.0).await;
+            set.size.inspect(|&size| volume.note_truncation(ino.0, size));
             Ok(node)
         });
     }
@@ -262,7 +263,7 @@ impl Filesystem for Kernel {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let (file, range) = (self.files.get(fh), offset..offset.saturating_add(size.into()));
+        let (file, range) = (self.file(fh), offset..offset.saturating_add(size.into()));
         // Only a read into the kernel's pages has no owner.
         match owner {
             Some(_) => show!(self, request, reply, |volume| file?.read(range).await),
@@ -295,7 +296,7 @@ impl Filesystem for Kernel {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        let (file, keeps_size) = (self.files.get(fh), mode == FallocateFlags::FALLOC_FL_KEEP_SIZE);
+        let (file, keeps_size) = (self.file(fh), mode == FallocateFlags::FALLOC_FL_KEEP_SIZE);
         self.volume.end_append(ino.0);
         change!(self, request, reply, [], |volume| {
             ensure(mode.is_empty() || keeps_size, Errno::EOPNOTSUPP)?;
@@ -321,7 +322,7 @@ impl Filesystem for Kernel {
     }
 
     fn fsync(&self, request: &Request, ino: INodeNo, fh: FileHandle, _: bool, reply: ReplyEmpty) {
-        let file = self.files.get(fh);
+        let file = self.file(fh);
         self.volume.end_append(ino.0);
         serve!(self, request, reply, |volume| {
             let file = file?;

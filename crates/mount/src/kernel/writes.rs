@@ -27,7 +27,7 @@ impl Kernel {
         flags: OpenFlags,
         reply: ReplyWrite,
     ) {
-        let (file, len) = (self.files.get(fh), data.len() as u32);
+        let (file, len) = (self.file(fh), data.len() as u32);
         if origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
             let id = request.request_id();
             return serve_now!(self, request, reply, |_volume, data| file?
@@ -83,7 +83,7 @@ impl Kernel {
         owner: LockOwner,
         reply: ReplyEmpty,
     ) {
-        let (file, syscalls, thread) = (self.files.get(fh), self.syscalls.clone(), request.pid());
+        let (file, syscalls, thread) = (self.file(fh), self.syscalls.clone(), request.pid());
         serve!(self, request, reply, |volume| {
             let unlocked =
                 volume.unlock((LockKind::Bytes, ino.0), move |it| it.id == owner.0, Span::whole(false));

@@ -15,21 +15,28 @@ impl Volume {
         self.state.lock().inodes.at(&path)
     }
 
-    /// What the mount last saw of an inode, with the kernel's size. `is_found` counts a look-up of it.
-    pub fn known_node(&self, ino: u64, is_found: bool) -> Option<Node> {
+    /// What the mount last saw of an inode, and whether the kernel is to take its size. If not, that is the kernel's own.
+    /// `is_found` counts a look-up of it.
+    pub fn known_node(&self, ino: u64, is_found: bool) -> Option<(Node, bool)> {
         let inodes = &mut self.state.lock().inodes;
         let inode = inodes.get(ino).ok().filter(|inode| inode.is_named() || !is_found)?;
-        let mut node = Node::of(ino, inode);
-        node.stat.size = inode.open.kernel_size;
+        let (mut node, open) = (Node::of(ino, inode), &inode.open);
+        let due = open.due_size.map(|due| due.max(open.sizes.most_written()));
+        node.stat.size = due.unwrap_or(open.kernel_size);
         if is_found {
             inodes.remember(&node.stat);
         }
-        Some(node)
+        Some((node, due.is_some()))
     }
 
     pub fn is_closed_file(&self, node: &Node) -> bool {
         !node.stat.is_dir()
             && self.state.lock().inodes.get(node.ino).is_ok_and(|inode| inode.open.handles() == 0)
+    }
+
+    /// Comes before the kernel hears that a truncation has worked.
+    pub fn note_truncation(&self, ino: u64, size: u64) {
+        _ = self.state.lock().inodes.get(ino).map(|inode| inode.open.sizes.truncated(size));
     }
 
     /// Comes before the kernel is told of this size.

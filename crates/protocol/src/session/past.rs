@@ -26,6 +26,8 @@ pub struct Horizon {
     pub views: u64,
     /// What `views` was when it last saw a write for the first time.
     pub news: u64,
+    /// How often it has. One cut can bring news many times.
+    pub sightings: u64,
     /// How often it has seen something beyond the cut that its [cache had reached](super::Session::cache_reached).
     pub unchecked: u64,
 }
@@ -174,8 +176,13 @@ impl Past {
 
     /// The session may have been shown anything that its present cut has.
     pub(super) fn expect_news(&mut self) {
-        self.horizon.news = self.horizon.views;
+        self.note_news();
         self.note_unchecked();
+    }
+
+    fn note_news(&mut self) {
+        self.horizon.news = self.horizon.views;
+        self.horizon.sightings += 1;
     }
 
     fn cache_covers(&self, cuts: &[CutName]) -> bool {
@@ -208,7 +215,8 @@ impl Past {
         if !known {
             let end = self.pending.entry(log).or_default();
             if position.end > *end {
-                (*end, self.horizon.news) = (position.end, self.horizon.views);
+                *end = position.end;
+                self.note_news();
                 if self.cache_at.as_ref().is_none_or(|cut| !cut.contains(position)) {
                     self.note_unchecked();
                 }

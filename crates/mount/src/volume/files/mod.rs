@@ -9,6 +9,7 @@ mod page_reads;
 mod pages;
 mod read;
 mod shifts;
+mod size;
 mod write;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use crate::read_ahead::ReadAhead;
 use crate::scratch::ScratchDir;
 use crate::sizes::Emptier;
 use crate::streams::Streams;
+use crate::turns::Turns;
 use crate::volume::{State, Volume};
 use crate::writes::Rests;
 
@@ -42,6 +44,8 @@ pub struct Files {
     pages_checked: tokio::sync::Mutex<u64>,
     /// Held shared while a mapping's changes are being queued.
     writing_back: tokio::sync::RwLock<()>,
+    /// For each inode, to prove the kernel's size.
+    proofs: Turns,
     resizings: Resizings,
     held: HeldAppend,
     page_reads: PageReads,
@@ -55,6 +59,7 @@ impl Files {
             scratch: ScratchDir::open().ok(),
             pages_checked: Default::default(),
             writing_back: Default::default(),
+            proofs: Turns::default(),
             resizings: Resizings::default(),
             held: HeldAppend::default(),
             page_reads: PageReads::default(),
@@ -83,7 +88,7 @@ pub struct OpenFile {
 
     /// It was opened with `O_TRUNC`.
     truncates: bool,
-    emptier: Option<Emptier>,
+    emptier: Mutex<Option<Emptier>>,
     /// It was opened with `O_APPEND`.
     pub appends: bool,
     /// The inode's takeovers when it was opened. After another, its offsets mean nothing.
@@ -102,15 +107,25 @@ pub struct OpenFile {
 }
 
 impl OpenFile {
+    /// A request has come through it, so the kernel has finished opening it.
+    pub fn note_request(&self) {
+        *self.emptier.lock() = None;
+    }
+
     /// Whether the kernel may have sent an append with this offset.
     pub fn may_end_at(&self, offset: u64) -> bool {
-        self.volume.state.lock().inodes.get(self.ino).map_or(true, |inode| inode.open.sizes.may_be(offset))
+        self.volume
+            .state
+            .lock()
+            .inodes
+            .get(self.ino)
+            .map_or(true, |inode| inode.open.sizes.may_append_at(offset))
     }
 
     /// Comes before the kernel hears that a write up to `end` has worked.
     pub fn note_written(&self, end: u64) {
         if let Ok(inode) = self.volume.state.lock().inodes.get(self.ino) {
-            inode.open.sizes.wrote(end, self.emptier.as_ref());
+            inode.open.sizes.wrote(end);
         }
     }
 }

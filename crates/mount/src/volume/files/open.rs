@@ -50,7 +50,7 @@ impl Volume {
             writes,
 
             truncates,
-            emptier: truncates.then(|| inode.open.sizes.empty()),
+            emptier: truncates.then(|| inode.open.sizes.empty()).into(),
             appends: flags.contains(OFlags::APPEND),
             takeovers,
             since: inode.writes.last_write().map(|(.., key)| key),
@@ -188,6 +188,7 @@ impl Volume {
         if truncates {
             // It goes to whatever has the path, so what is put there after this call must sort above it.
             self.announce_file(ino).await?;
+            self.note_truncation(ino, 0);
         }
         Ok(file)
     }

@@ -9,6 +9,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, INodeNo};
@@ -24,6 +25,8 @@ use crate::volume::{OpenFile, Volume};
 
 /// The kernel splits a longer read-ahead into requests of this length, and locks the pages of all before the first.
 const LONGEST: u64 = 1 << 20;
+/// How long a read waits for the kernel to take a lower size. An earlier change of that may be waiting for the read.
+const SHORTENS_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct PageReads {
@@ -96,10 +99,10 @@ impl Volume {
             self.drop_around_reads(ino).await;
         }
         if let Some((_, size)) = now {
-            let (volume, mut waiting) = (self.clone(), self.files.page_reads.waiting.subscribe());
+            let mut waiting = self.files.page_reads.waiting.subscribe();
             // Raising the size can wait for a read, and no part of it can be left out.
             tokio::select! {
-                _ = tokio::spawn(async move { volume.tell_size(ino, size).await }) => {}
+                () = self.tell_size(ino, size) => {}
                 _ = waiting.wait_for(|all| all.iter().any(|(other, _)| *other == ino)) => {}
             }
         }
@@ -124,10 +127,10 @@ impl Volume {
         // No program hears of a read-ahead that fails. The kernel then asks for the page that it needs.
         ensure(!may_lock_more, Errno::EAGAIN)?;
         let mut checked = reads.turn.lock().await;
-        let news = self.session.horizon().news;
+        let news = self.news();
         let version = self.version_now(ino).await?;
         let now = state_of(&version);
-        if *checked < self.session.horizon().news {
+        if *checked < self.news() {
             let is_alone = self.state.lock().files.pages.len() == 1;
             let others = if is_alone { Vec::new() } else { self.maybe_behind().await };
             let others =
@@ -160,6 +163,11 @@ impl OpenFile {
         }
         let (parts, _) =
             self.fetch(range.clone(), volume.version_for_pages(ino, range.clone()), false).await?;
+        let end = range.start + parts.iter().map(|part| part.len() as u64).sum::<u64>();
+        if end < range.end && volume.may_be_too_long(ino) {
+            // It would fill the rest with zeros.
+            _ = tokio::time::timeout(SHORTENS_WITHIN, volume.start_proof(ino, 0)).await;
+        }
         self.note_given(range, &parts).map(|()| parts)
     }
 }

@@ -18,7 +18,7 @@ use super::FileState;
 use crate::backlog::Edit;
 use crate::errors::{Result, errno};
 use crate::originals::Originals;
-
+use crate::sizes::Bounds;
 use crate::volume::writes::WriteBack;
 use crate::volume::{OpenFile, State, Volume};
 
@@ -46,16 +46,15 @@ pub struct Pages {
     are_new: bool,
     originals: Originals,
     is_shrinking: bool,
-    /// A size that it surely has. It may not have taken in a write that was just answered, or may drop a `stat`'s.
-    sure_size: Option<u64>,
-    /// A mapping has changed it.
-    is_changed: bool,
+    /// It has been opened for reading.
+    pub(super) is_readable: bool,
     /// It has been opened for both reading and writing, as it must be for a mapping that can change it.
-    is_mappable: bool,
+    pub(super) is_mappable: bool,
 }
 
 impl Pages {
     pub(super) fn note_open(&mut self, access: AccessFlags) {
+        self.is_readable = true;
         self.is_mappable |= access.contains(AccessFlags::R_OK | AccessFlags::W_OK);
     }
 
@@ -125,14 +124,21 @@ impl Volume {
         self.state.lock().files.pages.get_mut(&ino).map(change)
     }
 
+    /// Rises whenever the session sees something that an earlier check of the pages may have missed. With leases, a check
+    /// goes by the watch, which can be behind the session's cut.
+    pub(super) fn news(&self) -> u64 {
+        let horizon = self.session.horizon();
+        if self.leases.is_some() { horizon.sightings } else { horizon.news }
+    }
+
     /// Does `work`, whose result a program will be shown, and then drops the pages that are older.
     pub async fn showing<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> T {
         let result = work.await;
-        let news = self.session.horizon().news;
+        let news = self.news();
         if !self.state.lock().files.pages.is_empty() {
             let mut checked = self.files.pages_checked.lock().await;
             if *checked < news {
-                let news = self.session.horizon().news;
+                let news = self.news();
                 join_all(self.maybe_behind().await.into_iter().map(|ino| self.check_pages(ino))).await;
                 *checked = news;
             }
@@ -151,26 +157,7 @@ impl Volume {
             self.check_pages(ino).await;
         }
         self.showing(async {}).await;
-        _ = self.show_shortening(ino).await;
-    }
-
-    /// No notice lowers the kernel's size, so it is made to ask.
-    async fn show_shortening(&self, ino: u64) -> Result<()> {
-        let told = self
-            .state
-            .lock()
-            .inodes
-            .get(ino)
-            .map(|it| (it.open.writers() > 0).then_some(it.open.kernel_size))?;
-        let Some((told, root)) = told.zip(self.root.get()) else { return Ok(()) };
-        let node = {
-            let _pin = self.pin(ino).await;
-            self.node_or_last(ino).await?
-        };
-        if node.links > 0 && node.stat.size < told {
-            root.stat(&node.stat.path).await;
-        }
-        Ok(())
+        self.tell_size(ino, u64::MAX).await;
     }
 
     /// The open files that may have changed, found with one question for all.
@@ -192,7 +179,7 @@ impl Volume {
         let mut is_current = |ino, stat: Option<Stat>| {
             let Stat { lineage, size, .. } = stat?;
             Some(
-                size <= inodes.get(ino).ok()?.open.kernel_size
+                inodes.get(ino).ok()?.open.sizes.now() == Bounds::exactly(size)
                     && pages.get(&ino)?.are_of(Some((lineage, size))),
             )
         };
@@ -253,43 +240,6 @@ impl Volume {
         self.notify(dropping).await;
     }
 
-    /// The least size that the kernel may have. For a file that is written through a mapping it is the likeliest,
-    /// since a byte that is stored without need could replace a change.
-    fn kernel_size(&self, ino: u64) -> Option<u64> {
-        let State { inodes, files: FileState { pages }, .. } = &mut *self.state.lock();
-        let (told, pages) = (inodes.get(ino).ok()?.open.kernel_size, pages.get_mut(&ino)?);
-        let sure = pages.sure_size.filter(|_| !pages.is_changed).map_or(told, |sure| sure.min(told));
-        Some(*pages.sure_size.insert(sure))
-    }
-
-    /// `sendfile` ends at the size that the kernel last heard of. Only storing a byte raises that unasked.
-    pub(super) async fn tell_size(self: &Arc<Self>, ino: u64, size: u64) {
-        let is_behind = || self.kernel_size(ino).is_some_and(|known| known < size);
-        if !is_behind() {
-            return;
-        }
-        let Ok(version) = self.version_now(ino).await else { return };
-        let Ok(last) = version.read(size - 1..size, None).await else { return };
-        if last.is_empty() || !is_behind() {
-            return;
-        }
-        self.drop_older().await;
-        let storing = move |volume: &Volume, kernel: &Notifier| {
-            // The page with the old end has zeros after that, and the stored byte must not pass for a mapping's.
-            let Some(end) = volume.kernel_size(ino) else { return };
-            volume.note_size(ino, size);
-            let drop_tail = || kernel.inval_inode(INodeNo(ino), end.min(size - 1) as i64, 0);
-            let stored = drop_tail().and_then(|()| kernel.store(INodeNo(ino), size - 1, &last));
-            if stored.and_then(|()| drop_tail()).is_ok() {
-                volume.with_pages(ino, |pages| pages.sure_size = Some(size));
-                if let Ok(inode) = volume.state.lock().inodes.get(ino) {
-                    inode.open.kernel_size = inode.open.kernel_size.max(size);
-                }
-            }
-        };
-        self.notify(storing).await;
-    }
-
     /// The kernel may keep such a call waiting. It fails only for an inode that is gone, with its pages.
     pub(super) async fn notify(self: &Arc<Self>, call: impl FnOnce(&Volume, &Notifier) + Send + 'static) {
         if let Some(kernel) = self.kernel.get().cloned() {
@@ -300,15 +250,6 @@ impl Volume {
 }
 
 impl OpenFile {
-    /// The file may have grown since its look-up, and an open through `/proc` has none.
-    pub async fn tell_end(&self) {
-        let size =
-            self.volume.state.lock().inodes.get(self.ino).map(|it| (it.open.kernel_size, it.stat.size));
-        if let Some((_, size)) = size.ok().filter(|(told, size)| !self.truncates && told < size) {
-            self.volume.tell_size(self.ino, size).await;
-        }
-    }
-
     pub(super) fn begin_reading(&self) -> Reading<'_> {
         self.volume.state.lock().files.pages.entry(self.ino).or_default().reading += 1;
         Reading(self)
@@ -404,10 +345,7 @@ impl OpenFile {
             }
         }
         self.write(edits).await?;
-        volume.with_pages(ino, |pages| {
-            pages.originals.note(offset, &data);
-            pages.is_changed = true;
-        });
+        volume.with_pages(ino, |pages| pages.originals.note(offset, &data));
         Ok(())
     }
 }
