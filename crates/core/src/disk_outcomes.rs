@@ -12,9 +12,8 @@ impl Node {
         let cx = &mut self.cx;
         match outcome {
             Outcome::Synced { lane, range } => {
-                self.copies.synced(lane, range.end);
                 self.reclaimer.synced(cx, lane, range);
-                self.holder.confirm_copies(cx);
+                self.holder.confirm_copies(cx, &mut self.terms);
             }
             Outcome::NoRoom { lane } => {
                 outcomes::no_room(cx, lane);
@@ -35,6 +34,9 @@ impl Node {
             Outcome::CutSaved { id } => self.voter.cut_saved(cx, id),
             Outcome::PolicySaved { id } => self.guard.policy_saved(cx, id),
             Outcome::PledgeSaved { id } => self.member.pledge_saved(cx, id),
+            Outcome::TermsSaved { id } => {
+                self.terms.saved(id).into_iter().for_each(|it| self.primaries.copied(cx, it))
+            }
             Outcome::NoteChanged { node, id } => {
                 let deferred = self.voter.absences.changed(cx, node, id);
                 deferred.into_iter().for_each(|(from, message)| self.receive(from, message))

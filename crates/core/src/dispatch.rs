@@ -8,7 +8,8 @@ use plait_protocol::wire::tails::Tails;
 
 use crate::input::Input;
 use crate::lane::queued::SecondCopy;
-use crate::lane::read_barrier;
+use crate::lane::terms::Confirmation;
+use crate::lane::{read_barrier, tails};
 use crate::round::voter::Route;
 use crate::round::{relay, topologies};
 use crate::state::io::IndexOutcome;
@@ -23,6 +24,9 @@ impl Node {
             }
             (Some(tail_recovery), Input::Disk(Outcome::Truncated { lane, ranges })) => {
                 tail_recovery.truncated(&mut self.cx, lane, &ranges)
+            }
+            (Some(tail_recovery), Input::Disk(Outcome::TermsSaved { id })) => {
+                tail_recovery.saved(&mut self.cx, id)
             }
             (_, input @ Input::Peer(_, Message::Tails(Tails::AskCopied { .. }))) => return Some(input),
             (_, input @ Input::Disk(Outcome::Broken(_))) => return Some(input),
@@ -39,14 +43,16 @@ impl Node {
                 self.receive(from, message)
             }
             Input::Connected(conn, principal) => {
+                self.challenges.connected(conn);
                 self.guard.connected(conn, principal.clone());
                 self.home.connected(conn, principal);
             }
-            Input::Request(conn, request) => {
+            Input::Request(conn, request) => self.challenges.pass(cx, conn, request, |cx, request| {
                 self.guard.request(cx, &mut self.voter, &mut self.home, conn, request)
-            }
+            }),
             Input::Unfinished(read) => self.home.take_over(cx, &self.voter, read),
             Input::Disconnected(conn) => {
+                self.challenges.disconnected(conn);
                 self.guard.disconnected(cx, conn);
                 self.home.disconnected(conn);
             }
@@ -69,6 +75,7 @@ impl Node {
                 let (primary, lane, batches) = (from, run.lane, run.verify());
                 self.holder.copy(
                     cx,
+                    &mut self.terms,
                     SecondCopy { primary, lane, batches, after, is_spare, prepared_floor_checksum, restarts },
                     hurried,
                 )
@@ -78,16 +85,19 @@ impl Node {
             Message::Answered { id, answers } if self.guard.has_asked(id) => {
                 self.guard.answered(cx, id, answers)
             }
-            Message::Copied { lane, range, prepared_floor, restarts } => {
+            Message::Copied { lane, range, prepared_floor, restarts, term } => {
                 cx.raise_prepared_floor(prepared_floor);
-                self.primaries.copied(cx, (from, restarts), lane, &range)
-            }
-            Message::Tails(it) => {
-                if let Tails::AskCopied { .. } = it {
-                    self.holder.drop_copies_from(from);
+                if let Some(it) =
+                    self.terms.screen(cx, Confirmation { by: from, lane, range, term, restarts })
+                {
+                    self.primaries.copied(cx, it)
                 }
-                self.copies.receive(cx, &self.primaries, self.home.lanes(), from, it)
             }
+            Message::Tails(Tails::AskCopied { asker, lanes }) => {
+                self.holder.drop_copies_from(from);
+                tails::answer(cx, (&self.primaries, &self.terms), (from, asker), lanes)
+            }
+            Message::Tails(Tails::Copied { .. }) => {}
             Message::Pull(pull) => self.shipper.pull(cx, from, pull),
             Message::Awaited(lane) => cx.note_awaited(lane),
             Message::Stop { stream } => self.shipper.stop(from, stream),

@@ -40,12 +40,14 @@ use self::cutter::Cutter;
 use self::cutter::election::Election;
 use self::floor::Member;
 use self::home::Home;
+use self::home::challenges::Challenges;
 pub use self::home::{FastPath, Local, Passed, Taken, Unfinished};
 use self::index::shards::Shards;
 pub use self::input::Input;
 use self::lane::holder::Holder;
 use self::lane::primary::Primaries;
-use self::lane::tails::{Copies, TailRecovery};
+use self::lane::tails::TailRecovery;
+use self::lane::terms::TermKeeper;
 use self::lane::unheard::Unheard;
 use self::round::relay::Relay;
 use self::round::topologies::Topologies;
@@ -61,13 +63,14 @@ pub use self::vitals::Vitals;
 
 pub struct Node {
     cx: Context,
+    challenges: Challenges,
     guard: Guard,
     home: Home,
     primaries: Primaries,
     shipper: Shipper,
     standby: Standby,
     holder: Holder,
-    copies: Copies,
+    terms: TermKeeper,
     tail_recovery: Option<TailRecovery>,
     /// What has come during the tail recovery.
     deferred: Vec<Input>,
@@ -97,18 +100,26 @@ impl Node {
     pub fn in_zone(placed: Option<ZoneId>, mut setup: Setup, clocks: Clocks) -> Self {
         let (replicas, had_data) = (std::mem::take(&mut setup.replicas), setup.disk.cut.is_some());
         let (counts, notes) = (std::mem::take(&mut setup.disk.counts), std::mem::take(&mut setup.disk.notes));
+        let terms = std::mem::take(&mut setup.disk.terms);
         let mut cx = Context::new(setup, placed, clocks);
         let (mut primaries, mut shards) = (Primaries::default(), Shards::default());
         replicas.into_iter().for_each(|shard| shards.open(&mut cx, shard));
+        let (guard, home) = (Guard::new(&mut cx, counts), Home::new(&mut cx, &mut primaries));
+        let tail_recovery = TailRecovery::new(&cx, &terms.counted);
+        let mut terms = TermKeeper::new(terms, home.lanes());
+        if tail_recovery.is_none() {
+            terms.save(&mut cx);
+        }
         let mut node = Self {
-            guard: Guard::new(&mut cx, counts),
-            home: Home::new(&mut cx, &mut primaries),
+            challenges: Challenges::default(),
+            guard,
+            home,
             primaries,
             shipper: Shipper::default(),
             standby: Standby::default(),
             holder: Holder::default(),
-            copies: Copies::default(),
-            tail_recovery: TailRecovery::new(&cx),
+            terms,
+            tail_recovery,
             deferred: Vec::new(),
             repairer: Repairer::default(),
             shards,
@@ -224,6 +235,8 @@ impl Node {
         if gap > self.cx.pace().suspicion {
             self.cx.note_pause(clocks.now);
         }
+        // Only the wall clock counts the time for which a machine was suspended.
+        self.challenges.note_gap(gap.max(Duration::from_nanos(clocks.wall.saturating_sub(self.cx.wall()))));
         let io = self.cx.io_mut();
         (io.now, io.wall) = (io.now + gap, clocks.wall);
     }
@@ -251,7 +264,7 @@ impl Node {
     pub fn advance(&mut self, clocks: Clocks) {
         if self
             .tail_recovery
-            .take_if(|tail_recovery| tail_recovery.advance(&mut self.cx, clocks.now))
+            .take_if(|tail_recovery| tail_recovery.advance(&mut self.cx, &mut self.terms, clocks.now))
             .is_some()
         {
             self.cx.wake_now();
@@ -296,7 +309,7 @@ impl Node {
         }
         self.primaries.tick(cx);
         self.standby.tick(cx);
-        self.copies.tick(cx);
+        self.terms.tick(cx);
         self.shards.tick(cx, quorate);
         self.reclaimer.tick(cx, &self.shards.advertised());
         self.guard.tick(cx, &self.voter);

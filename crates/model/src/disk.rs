@@ -10,6 +10,7 @@ use crate::batch::{Batch, Outline};
 use crate::cut::Elsewhere;
 use crate::ranges::LaneRanges;
 use crate::retained::Pledged;
+use crate::terms::Terms;
 use crate::usage::{Judged, Listed};
 use crate::{Cut, LaneId, NodeId, Offset, Ranges, Topology};
 
@@ -33,6 +34,7 @@ pub struct Recovered {
     pub policy: Policy,
     pub elsewhere: Elsewhere,
     pub counts: Counts,
+    pub terms: Terms,
     /// Only those that were stored on this very disk, and not copied to it.
     pub notes: Notes,
 }
@@ -157,6 +159,11 @@ pub enum Job {
         id: JobId,
         policy: Arc<Policy>,
     },
+    /// Like `SaveCut`.
+    SaveTerms {
+        id: JobId,
+        terms: Arc<Terms>,
+    },
 }
 
 #[derive(Debug)]
@@ -190,6 +197,9 @@ pub enum Outcome {
     },
     TopologySaved(Arc<Topology>),
     PolicySaved {
+        id: JobId,
+    },
+    TermsSaved {
         id: JobId,
     },
     PledgeSaved {

@@ -38,6 +38,7 @@ mod share;
 pub mod snapshot;
 pub mod status;
 pub mod stored;
+pub mod terms;
 pub mod text;
 pub mod ties;
 pub mod topology;

@@ -84,6 +84,8 @@ impl HasCuts for Policy {}
 
 impl HasCuts for Counts {}
 
+impl HasCuts for crate::terms::Terms {}
+
 impl HasCuts for Topology {}
 
 impl HasCuts for Elsewhere {

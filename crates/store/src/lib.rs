@@ -123,6 +123,9 @@ impl Store {
             Job::SavePolicy { id, policy } => {
                 disk.save(|it| &it.policy, policy, Some(Outcome::PolicySaved { id }))
             }
+            Job::SaveTerms { id, terms } => {
+                disk.save(|it| &it.terms, terms, Some(Outcome::TermsSaved { id }))
+            }
             Job::SavePledge { id, pledge } => {
                 disk.save(|it| &it.pledge, pledge, Some(Outcome::PledgeSaved { id }))
             }

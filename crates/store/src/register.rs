@@ -15,6 +15,7 @@ use plait_model::cut::Elsewhere;
 use plait_model::disk::{Outcome, Recovered};
 use plait_model::patched::{HasCuts, Patched};
 use plait_model::retained::Pledged;
+use plait_model::terms::Terms;
 use plait_model::{Cut, Topology, codec};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -60,6 +61,10 @@ impl Stored for Counts {
     const VERSION: u8 = 1;
 }
 
+impl Stored for Terms {
+    const VERSION: u8 = 1;
+}
+
 impl Stored for Policy {
     const VERSION: u8 = 4;
 
@@ -87,6 +92,7 @@ pub struct Registers {
     pub policy: Register<Policy>,
     pub elsewhere: Register<Elsewhere>,
     pub counts: Register<Counts>,
+    pub terms: Register<Terms>,
 }
 
 impl Registers {
@@ -95,7 +101,9 @@ impl Registers {
         let (cut, topology) = (Register::open(dir, "cut")?, Register::open(dir, "topology")?);
         let (pledge, policy) = (Register::open(dir, "pledge")?, Register::open(dir, "policy")?);
         let (elsewhere, counts) = (Register::open(dir, "elsewhere")?, Register::open(dir, "counts")?);
+        let terms = Register::open(dir, "terms")?;
         let registers = Self {
+            terms: terms.0,
             elsewhere: elsewhere.0,
             counts: counts.0,
             cut: cut.0,
@@ -110,6 +118,7 @@ impl Registers {
             policy: policy.1.unwrap_or_default(),
             elsewhere: elsewhere.1.unwrap_or_default(),
             counts: counts.1.unwrap_or_default(),
+            terms: terms.1.unwrap_or_default(),
             ..Recovered::default()
         };
         Ok((registers, values))

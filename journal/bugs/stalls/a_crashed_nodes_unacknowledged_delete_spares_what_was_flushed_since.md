@@ -1,26 +1,31 @@
 # A crashed node's unacknowledged delete voided what was flushed since
 
-**Found by** an independent test's reading of the code, and shown in the simulator.
+**Found by** an independent test's reading of the code. An independent test of the core then showed it on 25 real nodes, past the first fix.
 
 **How it showed.** A node crashed with the only copy of a delete. Others went on appending to that file through open files, and flushed. When the node returned, the delete showed, and the appends were void.
 
 **Cause.** The delete sorts below the appends, like one from across a partition. That it was never acknowledged was recorded nowhere, and one copy looks the same when the partner's disk has been lost.
 
-**Fix.** Each node asks the author of each new lane of its site how far that is written. Every later batch is made while the asking process runs, so that process knows whether its node ever had a copy.
-A node that starts with batches of its own beyond its cut first asks all nodes of the other machines, and stands still meanwhile. What they all rule out was never sealed, and it truncates that. If one cannot tell,
-the batches stay. Being a [witness](../../witnesses.md) would not do as proof: a doubt also ends on an operator's word, or when the author answers from an empty disk.
+**The first fix fell short.** A starting node asked all nodes of the other machines whether they had run since before the batch, and never had it. That proof lived in their memory. It lapsed when any
+of them restarted, with any [change of topology](../copies/a_moved_node_keeps_the_last_copy.md), and above 24 nodes, where the questions would have connected every pair.
 
-**Cost.** Such a start takes a round trip more, or 1.5 s if a node is silent and no other says so. Each start costs two messages for each node of the site, and a change of the topology two for each pair. No write costs more.
+**Fix.** A partner confirms a lane's copies in a *term* with a random id. The author stores that id before it counts the term's first copy, so after a crash it knows whom to ask: mostly one node.
+A partner ends the term when the author falls silent, and stores how far it had confirmed. Later copies get a new term, so the stored account can never become false, not even on a disk that is
+rolled back. The starting node truncates what all its terms rule out. Otherwise it replaces the stored terms before it offers the batches, since those may then be sealed with anyone.
 
-**What is left.** The delete shows as before in these cases. The appends are then void, and [`plait lost`](../../lost-writes.md) gives them.
+The [notes on absent nodes](../../restarts-beside-a-dead-node.md) would not do as that account: a note is erased when its node returns, and a snapshot can bring it back.
 
-- Another node of the site has restarted since the delete, or is silent when the node returns.
-- The topology has [changed](../copies/a_moved_node_keeps_the_last_copy.md) since the delete, in any way.
-- The node only hung, or the delete's copy was still in a paused partner's socket.
-- The delete came before the others had asked about its lane, just after the node's start.
-- The site has more than 24 nodes. The questions would connect every pair of them.
+**Cost.** The first write that a lane seals with a partner waits for one more local sync, and so does the first after any node of the site has restarted. A start with unsealed batches takes a round trip and a sync more,
+or 1.5 s if a partner is silent. Each data directory has two more slots of 256 KiB.
+
+**What is left.** In these cases the delete still shows, the appends are void, and [`plait lost`](../../lost-writes.md) gives them.
+
+- The node had taken the delete, and was then cut off or hung without restarting, and the job never sent it elsewhere. The node seals it when it is back. Not tried: its partner would have to refuse a
+  stale copy, and the running author to give its lane up for a new one.
+- The partner stopped within about a second of the author, or is silent or removed when that returns. A partner that has lost its last second looks the same.
 
 **Rejected.** Keeping such appends in a [late file](../../late-files.md) is unsafe, since they may have been freed before the delete comes. Clearing every put and delete, as is done for
 [renames](../renames/a_hung_machines_rename_brings_back_no_freed_write.md), would double their syncs.
 
-**Test.** `old_disks::tails` in the simulator. What is left has `an_unacknowledged_delete_spares_what_was_flushed_after_a_second_restart`. The tests of late records now restart a second node, or drop these messages, so that their record stays.
+**Test.** `k06_a_crashed_nodes_delete_spares_what_was_flushed_at_25_nodes`, and `old_disks::tails` in the simulator, with 30 nodes, restarts of all other nodes and a changed topology.
+What is left has `a_cut_off_nodes_unacknowledged_delete_spares_what_was_flushed_since`, which is expected to fail.

@@ -1,4 +1,3 @@
-# xfail
 # needs root
 """At a site of 25 nodes, one stores the delete of a log and is killed before it has sent a copy. Another job appends to the log
 through an open file, and flushes. That line must not be void when the node is back. With `control`, the site has 24 nodes."""

@@ -1,4 +1,3 @@
-# xfail
 """A node hangs just as a job sends it the delete of a log, and the job is killed. Another job appends to the log through an open
 file, and flushes. That line must not be void when the node goes on. With `control`, no delete is sent."""
 

@@ -113,6 +113,7 @@ impl Wire {
         loop {
             match tokio::time::timeout(PATIENCE, self.input.next()).await.expect("the node fell silent") {
                 Ok(Some(Reply::Busy | Reply::Joined(_) | Reply::Allowance(_))) => {}
+                Ok(Some(Reply::Challenge)) => _ = self.send(&Request::Present).await,
                 reply => return reply.ok().flatten(),
             }
         }

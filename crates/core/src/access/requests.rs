@@ -85,7 +85,7 @@ impl Guard {
                     Ok(()) => Verdict::Pass(request),
                     Err(reply) => Verdict::End(*reply),
                 },
-                Request::Ping => Verdict::Pass(request),
+                Request::Ping | Request::Present => Verdict::Pass(request),
                 _ => Verdict::End(Reply::Rejected(Error::Invalid(
                     "a connection starts with one greeting".into(),
                 ))),
@@ -180,7 +180,9 @@ impl Guard {
                 shown.retain(|it| vouchers::was_shown(policy, it));
                 Verdict::Pass(Request::Shown(shown))
             }
-            Request::Hello(_) | Request::Lease(..) | Request::Ping => Verdict::Pass(request),
+            Request::Hello(_) | Request::Lease(..) | Request::Ping | Request::Present => {
+                Verdict::Pass(request)
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 //! A node as the home of sessions: it writes their logs, and answers their reads at published cuts.
 
 mod admin;
+pub mod challenges;
 mod clock;
 mod gathering;
 mod lost_sessions;
@@ -155,8 +156,8 @@ impl Home {
         let Some(client) = self.clients.get_mut(&conn) else { return };
         match (request, &client.session) {
             (Request::Ping, _) => cx.reply(conn, Reply::Pong),
-            // The guard takes it.
-            (Request::Allowance(_), _) => {}
+            // The guard and the challenges take these.
+            (Request::Allowance(_) | Request::Present, _) => {}
             (Request::Hello(Hello { key, container, machine, opening, .. }), None) => {
                 client.session = Some((key.id(), container));
                 client.ticket = opening.then(|| voter.draw_ticket(cx));

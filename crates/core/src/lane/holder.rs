@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use super::primary::Primaries;
 use super::queued::{Queued, SecondCopy};
+use super::terms::TermKeeper;
 use super::tracker::needs_of;
 use crate::ship::room;
 use crate::state::context::Context;
@@ -90,7 +91,7 @@ impl Holder {
         self.grown.keys().copied()
     }
 
-    pub fn copy(&mut self, cx: &mut Context, copy: SecondCopy, hurried: bool) {
+    pub fn copy(&mut self, cx: &mut Context, terms: &mut TermKeeper, copy: SecondCopy, hurried: bool) {
         if hurried {
             cx.hurry_for_partner();
         }
@@ -100,7 +101,7 @@ impl Holder {
             && !cx.disk().held.get(&copy.lane).is_some_and(is_scattered);
         if !is_barred && !copy.batches.is_empty() && has_room {
             self.queued.push(cx.now(), copy);
-            self.confirm_copies(cx);
+            self.confirm_copies(cx, terms);
         }
     }
 
@@ -128,11 +129,12 @@ impl Holder {
     }
 
     /// Also writes those that were waiting for them.
-    pub fn confirm_copies(&mut self, cx: &mut Context) {
+    pub fn confirm_copies(&mut self, cx: &mut Context, terms: &mut TermKeeper) {
         self.queued.take_due(cx).into_iter().for_each(|copy| self.store(cx, copy));
         self.copies.retain(|Copying { primary, lane, range, prepared_floor, restarts }| {
             let synced = cx.disk().holds(*lane, range);
             if synced {
+                let term = if *primary == lane.author() { terms.confirm(cx, *lane, range.end) } else { 0 };
                 cx.send(
                     *primary,
                     Message::Copied {
@@ -140,6 +142,7 @@ impl Holder {
                         range: range.clone(),
                         prepared_floor: prepared_floor.clone(),
                         restarts: *restarts,
+                        term,
                     },
                 );
             }

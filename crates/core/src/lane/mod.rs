@@ -13,5 +13,6 @@ pub mod read_barrier;
 mod sealer;
 mod stretches;
 pub mod tails;
+pub mod terms;
 mod tracker;
 pub mod unheard;

@@ -14,6 +14,7 @@ use plait_protocol::wire::round::{Need, OPEN, Offer};
 use plait_protocol::{Now, ms};
 
 use super::sealer::Sealer;
+use super::terms::Confirmation;
 use super::tracker::Tracker;
 use crate::index::feed_relay::{self, FeedRelay, Outbound};
 use crate::index::feeder::Feeder;
@@ -296,15 +297,9 @@ impl Primaries {
         self.lanes.get_mut(&lane)
     }
 
-    pub fn copied(
-        &mut self,
-        cx: &mut Context,
-        (by, restarts): (NodeId, u32),
-        lane: LaneId,
-        range: &Range<Offset>,
-    ) {
+    pub fn copied(&mut self, cx: &mut Context, Confirmation { by, lane, range, restarts, .. }: Confirmation) {
         if let Some(primary) = self.get_mut(lane).filter(|_| restarts == cx.directory().restarts) {
-            primary.copied(cx, by, range);
+            primary.copied(cx, by, &range);
         }
     }
 

@@ -77,6 +77,7 @@ impl Disk {
                 Outcome::Outlines { id, outlines: self.run(lane, range).map(Batch::outline).collect() }
             }
             Job::SaveCut { id, .. } => Outcome::CutSaved { id },
+            Job::SaveTerms { id, .. } => Outcome::TermsSaved { id },
             Job::SavePledge { id, .. } => Outcome::PledgeSaved { id },
             _ => return None,
         })

@@ -307,6 +307,7 @@ impl<W> Session<W> {
             Reply::Allowance(allowance) => self.past.allow(allowance),
             Reply::Lost(lost) => self.hear_of_losses(&lost),
             Reply::Pong => {}
+            Reply::Challenge => self.requests.push_back(Request::Present),
             Reply::Busy => self.patience.progress(now),
             Reply::Leave => self.leave("no node of the site would serve the session"),
             Reply::Rejected(error) => self.end(error),

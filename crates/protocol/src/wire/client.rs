@@ -50,6 +50,8 @@ pub enum Request {
     Allowance(Allowance),
     /// What the session's next operations depend on in other containers, as earlier nodes have signed it.
     Shown(Vec<Shown>),
+    /// Answers [`Reply::Challenge`].
+    Present,
 }
 
 /// How many proofs a [`Request::Shown`] may have.
@@ -367,6 +369,8 @@ pub enum Reply {
     Allowance(Allowance),
     /// As in [`Welcome`], once there are more. It comes before any answer that goes by them.
     Lost(Vec<Lost>),
+    /// The node has stood still, and takes the next write only once the session has answered.
+    Challenge,
 }
 
 /// How long a session that has never heard the time waits for a majority's.

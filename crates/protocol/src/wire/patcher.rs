@@ -224,7 +224,7 @@ mod tests {
     fn with_cut(upto: u64) -> Message {
         let lanes = (0..1000).map(|lane| (LaneId(lane), LaneCut::at(if lane < 500 { upto } else { 1 })));
         let prepared_floor = Some(Arc::new(Cut { lanes: lanes.collect(), ..Cut::default() }));
-        Message::Copied { lane: LaneId(0), range: 0..1, prepared_floor, restarts: 0 }
+        Message::Copied { lane: LaneId(0), range: 0..1, prepared_floor, restarts: 0, term: 0 }
     }
 
     #[test]

@@ -1,30 +1,14 @@
 //! The messages by which a starting node learns which of its last batches were never sealed.
 
+use plait_model::terms::TermId;
 use plait_model::{LaneId, Offset};
 use serde::{Deserialize, Serialize};
 
-use super::TopologyStamp;
-
-/// `asker` is the asking process, and `topology` the sender's.
+/// `asker` is the asking process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Tails {
-    AskWritten {
-        asker: u64,
-    },
-    /// No later batch of the sender's lanes has left it yet.
-    Written {
-        asker: u64,
-        topology: TopologyStamp,
-        lanes: Vec<(LaneId, Offset)>,
-    },
-    AskCopied {
-        asker: u64,
-        topology: TopologyStamp,
-        lanes: Vec<LaneId>,
-    },
-    /// For each lane, an offset beyond which the sender's node has never had a copy, or `Offset::MAX`.
-    Copied {
-        asker: u64,
-        lanes: Vec<(LaneId, Offset)>,
-    },
+    /// Each lane comes with the receiver's term whose copies counted, if any did.
+    AskCopied { asker: u64, lanes: Vec<(LaneId, Option<TermId>)> },
+    /// For each lane, an offset beyond which the sender has confirmed nothing in that term, or `Offset::MAX`.
+    Copied { asker: u64, lanes: Vec<(LaneId, Offset)> },
 }

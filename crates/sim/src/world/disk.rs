@@ -10,6 +10,7 @@ use plait_model::batch::Batch;
 use plait_model::cut::Elsewhere;
 use plait_model::disk::{Job, Lack, Notes, Outcome, Recovered, Unnamed};
 use plait_model::retained::Pledged;
+use plait_model::terms::Terms;
 use plait_model::{Cut, LaneId, Offset, Ranges, Topology};
 use plait_protocol::Now;
 
@@ -61,6 +62,7 @@ pub struct Disk {
     pub(super) policy: Policy,
     pub(super) elsewhere: Elsewhere,
     counts: Counts,
+    terms: (u64, Arc<Terms>),
     pub(super) notes: Notes,
     last_note: u64,
 }
@@ -77,6 +79,7 @@ impl Disk {
             (self.cut.as_ref().map(|(_, cut)| Cut::clone(cut)), self.topology.as_deref().cloned());
         self.pledge.iter_mut().for_each(|(job, _)| *job = 0);
         let pledge = self.pledge.as_ref().map(|(_, pledge)| Pledged::clone(pledge));
+        self.terms.0 = 0;
         let compacted = self.batches.values().filter(|batch| batch.is_compacted());
         Recovered {
             held: self.held(),
@@ -86,6 +89,7 @@ impl Disk {
             policy: self.policy.clone(),
             elsewhere: self.elsewhere.clone(),
             counts: self.counts.clone(),
+            terms: Terms::clone(&self.terms.1),
             notes: self.notes.clone(),
             pledge,
         }
@@ -309,6 +313,12 @@ impl Disk {
                     self.pledge = Some((id, pledge));
                 }
                 Some(Outcome::PledgeSaved { id })
+            }
+            Job::SaveTerms { id, terms } => {
+                if self.terms.0 < id {
+                    self.terms = (id, terms);
+                }
+                Some(Outcome::TermsSaved { id })
             }
             Job::SaveTopology(topology) => {
                 if self.topology.as_ref().is_none_or(|stored| stored.version <= topology.version) {

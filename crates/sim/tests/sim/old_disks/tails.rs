@@ -2,49 +2,100 @@
 
 use super::*;
 
+async fn flush_an_append(sim: &Sim) {
+    let writer = open(sim, node(0, 1)).await;
+    let born = writer.session.latest().stat("log").await.unwrap().lineage.born.unwrap();
+    writer.write("log", Effect::ToFile(born, append(" flushed").into())).await.unwrap();
+    writer.flush(AGES).await.unwrap();
+    sim.sleep(AGES * 2).await;
+}
+
+async fn the_append_stays(sim: &Sim) {
+    sim.sleep(AGES).await;
+    let log = read(sim, node(1, 0), "log").await;
+    assert!(
+        log.as_ref().is_some_and(|it| it.ends_with("flushed")),
+        "a flushed append is in no file: {log:?}"
+    );
+}
+
 /// Only the disk of a crashed node has the delete, which was never acknowledged.
-fn a_crashed_node_returns_with_a_delete(another_restarts: bool) {
-    unsettled_case(&[BRIEF, BRIEF], async move |sim| {
-        publish(sim, node(0, 1), "log", "first").await;
-        let deleter = open(sim, HOME).await;
-        let disk = one_disk::stored_unsealed(sim, &deleter, deleter.write("log", Effect::Delete)).await;
-        sim.world().end_process(HOME, Crash::Kill);
-        sim.sleep(AGES).await;
-        let writer = open(sim, node(0, 1)).await;
-        let born = writer.session.latest().stat("log").await.unwrap().lineage.born.unwrap();
-        writer.write("log", Effect::ToFile(born, append(" flushed").into())).await.unwrap();
-        writer.flush(AGES).await.unwrap();
-        sim.sleep(AGES * 2).await;
-        if another_restarts {
-            cut_power(sim, &[node(0, 2)]);
-            sim.sleep(AGES).await;
-        }
-        restart_with(sim, HOME, Some(disk));
-        sim.sleep(AGES).await;
-        if another_restarts {
-            // Nothing rules the delete out, so it shows.
-            sim.sleep(AGES * 2).await;
-            for home in [HOME, node(1, 0)] {
-                crate::lost::lists_only(sim, home, "log", b" flushed").await;
+fn a_crashed_node_returns_with_a_delete(nodes: u16, meanwhile: impl AsyncFn(&Sim) + Copy + 'static) {
+    for has_written in [false, true] {
+        unsettled_case(&[Shape { nodes, ..BRIEF }, BRIEF], async move |sim| {
+            publish(sim, node(0, 1), "log", "first").await;
+            let deleter = open(sim, HOME).await;
+            if has_written {
+                deleter.put("other", "acknowledged").await.unwrap();
             }
-            return;
-        }
-        let log = read(sim, node(1, 0), "log").await;
-        assert!(
-            log.as_ref().is_some_and(|it| it.ends_with("flushed")),
-            "a flushed append is in no file: {log:?}"
-        );
-    });
+            let disk = one_disk::stored_unsealed(sim, &deleter, deleter.write("log", Effect::Delete)).await;
+            sim.world().end_process(HOME, Crash::Kill);
+            sim.sleep(AGES).await;
+            flush_an_append(sim).await;
+            meanwhile(sim).await;
+            restart_with(sim, HOME, Some(disk));
+            the_append_stays(sim).await;
+        });
+    }
 }
 
 #[test]
 fn a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since() {
-    a_crashed_node_returns_with_a_delete(false);
+    a_crashed_node_returns_with_a_delete(3, async |_| {});
+}
+
+#[test]
+fn an_unacknowledged_delete_spares_what_was_flushed_at_a_large_site() {
+    a_crashed_node_returns_with_a_delete(30, async |_| {});
 }
 
 #[test]
 fn an_unacknowledged_delete_spares_what_was_flushed_after_a_second_restart() {
-    a_crashed_node_returns_with_a_delete(true);
+    a_crashed_node_returns_with_a_delete(3, async |sim| {
+        for other in [1, 2] {
+            cut_power(sim, &[node(0, other)]);
+            sim.sleep(AGES).await;
+        }
+    });
+}
+
+#[test]
+fn an_unacknowledged_delete_spares_what_was_flushed_after_a_change_of_topology() {
+    a_crashed_node_returns_with_a_delete(5, async |sim| {
+        sim.reconfigure(|it| it.sites[0].nodes[4].machine = it.sites[0].nodes[3].machine.clone()).await;
+        sim.sleep(AGES).await;
+    });
+}
+
+/// The node goes on with the delete after the fault, which begins just before the job sends that. The job is killed.
+fn a_running_node_returns_with_a_delete(is_cut_off: bool) {
+    unsettled_case(&[BRIEF, BRIEF], async move |sim| {
+        publish(sim, node(0, 1), "log", "first").await;
+        let deleter = open(sim, HOME).await;
+        deleter.put("other", "acknowledged").await.unwrap();
+        let apart = sim.world().lose(move |from, to, _| is_cut_off && (from == HOME || to == HOME));
+        if !is_cut_off {
+            sim.world().set_paused(HOME, true);
+        }
+        assert!(sim.within(ms(100), deleter.write("log", Effect::Delete)).await.is_none());
+        deleter.kill();
+        sim.sleep(AGES).await;
+        flush_an_append(sim).await;
+        sim.world().heal([apart]);
+        sim.world().set_paused(HOME, false);
+        the_append_stays(sim).await;
+    });
+}
+
+#[test]
+fn a_delete_in_a_paused_nodes_socket_spares_what_was_flushed_since() {
+    a_running_node_returns_with_a_delete(false);
+}
+
+#[test]
+#[should_panic(expected = "a flushed append is in no file")]
+fn a_cut_off_nodes_unacknowledged_delete_spares_what_was_flushed_since() {
+    a_running_node_returns_with_a_delete(true);
 }
 
 #[test]
