@@ -95,6 +95,11 @@ impl Disk {
         }
     }
 
+    /// Its node can then not prove that its last batches were never sealed.
+    pub fn without_terms(self) -> Self {
+        Self { terms: Default::default(), ..self }
+    }
+
     pub(super) fn held(&self) -> BTreeMap<LaneId, Ranges> {
         let mut held = BTreeMap::<_, Ranges>::new();
         for (&(lane, start), batch) in &self.batches {

@@ -454,50 +454,57 @@ fn nor_do_those_of_a_late_snapshot() {
 
 #[test]
 fn data_that_a_slow_disk_writes_again_after_it_was_freed_is_freed_again() {
-    case(&[BRIEF], async |sim| {
-        let (copies, slow) = (Rc::new(RefCell::new(Vec::new())), node(0, 2));
-        let seen = copies.clone();
-        sim.world().lose(move |from, _, it| {
-            if let (HOME, Message::Copy { run, .. }) = (from, it) {
-                seen.borrow_mut().push(run.clone());
+    thread_local!(static REWRITES: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
+    // A sweep must fall between two of the syncs, whose lengths are random.
+    for delay in (0..2000).step_by(200) {
+        case(&[BRIEF], async move |sim| {
+            let (copies, slow) = (Rc::new(RefCell::new(Vec::new())), node(0, 2));
+            let seen = copies.clone();
+            sim.world().lose(move |from, _, it| {
+                if let (HOME, Message::Copy { run, .. }) = (from, it) {
+                    seen.borrow_mut().push(run.clone());
+                }
+                false
+            });
+            for path in ["f", "g"] {
+                publish(sim, HOME, path, "bytes").await;
             }
-            false
-        });
-        for path in ["f", "g"] {
-            publish(sim, HOME, path, "bytes").await;
-        }
-        for path in ["f", "g"] {
-            delete(sim, node(0, 1), path).await;
-        }
-        space_is_freed(sim, HOME).await;
-        let [f, g] = <[Run; 2]>::try_from(copies.take()).unwrap();
-        let both = Run { batches: [f.batches.clone(), g.batches.clone()].concat(), ..f.clone() };
-        let batches = both.verify();
-        sim.world().change(slow, |it| it.sync = ms(2000));
-        for run in [f, g, both] {
-            sim.world().deliver_late(
-                HOME,
-                slow,
-                Message::Copy {
-                    run,
-                    after: 0..0,
-                    hurried: false,
-                    is_spare: false,
-                    prepared_floor_checksum: 0,
-                    restarts: 0,
-                },
+            for path in ["f", "g"] {
+                delete(sim, node(0, 1), path).await;
+            }
+            space_is_freed(sim, HOME).await;
+            let [f, g] = <[Run; 2]>::try_from(copies.take()).unwrap();
+            let both = Run { batches: [f.batches.clone(), g.batches.clone()].concat(), ..f.clone() };
+            let batches = both.verify();
+            sim.sleep(ms(delay)).await;
+            sim.world().change(slow, |it| it.sync = ms(2000));
+            for run in [f, g, both] {
+                sim.world().deliver_late(
+                    HOME,
+                    slow,
+                    Message::Copy {
+                        run,
+                        after: 0..0,
+                        hurried: false,
+                        is_spare: false,
+                        prepared_floor_checksum: 0,
+                        restarts: 0,
+                    },
+                );
+                sim.sleep(ms(900)).await;
+            }
+            sim.sleep(AGES * 2).await;
+            let freed = sim.status_of(HOME.site).await.unwrap().nodes[2].freed_bytes;
+            REWRITES.set(REWRITES.get() + u32::from(freed > 2 * "bytes".len() as u64));
+            assert!(
+                batches.iter().all(|it| sim
+                    .world()
+                    .nowhere(it.header.lane, it.header.data())
+                    .covers(&it.header.data()))
             );
-            sim.sleep(ms(900)).await;
-        }
-        sim.sleep(AGES * 2).await;
-        let freed = sim.status_of(HOME.site).await.unwrap().nodes[2].freed_bytes;
-        assert!(freed > 2 * "bytes".len() as u64, "nothing was written again");
-        assert!(
-            batches
-                .iter()
-                .all(|it| sim.world().nowhere(it.header.lane, it.header.data()).covers(&it.header.data()))
-        );
-    });
+        });
+    }
+    assert!(REWRITES.get() >= 3, "too little was written again");
 }
 
 #[test]

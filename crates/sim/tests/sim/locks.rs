@@ -301,16 +301,25 @@ async fn read_as_next_holder(sim: &Sim, home: NodeId) -> Option<String> {
 
 #[test]
 fn a_write_that_a_power_cut_left_on_one_disk_does_not_show_behind_the_next_holder() {
-    case(&[THREE], async |sim| {
-        let holder = open(sim, node(0, 0)).await;
-        let uncopied = write_halfway(sim, &holder).await;
-        holder.kill();
-        (0..3).for_each(|number| sim.world().end_process(node(0, number), Crash::PowerLoss));
-        sim.world().heal([uncopied]);
-        (1..3).for_each(|number| sim.world().start(node(0, number)));
-        sim.sleep(SOON * 2).await;
-        assert_eq!(read_as_next_holder(sim, node(0, 1)).await.as_deref(), Some("halfway"));
-    });
+    for is_kept in [true, false] {
+        case(&[THREE], async move |sim| {
+            let holder = open(sim, node(0, 0)).await;
+            // Its partner then has a term, and forgets that in the power cut.
+            if is_kept {
+                holder.put("earlier", "acknowledged").await.unwrap();
+            }
+            let uncopied = write_halfway(sim, &holder).await;
+            holder.kill();
+            (0..3).for_each(|number| sim.world().end_process(node(0, number), Crash::PowerLoss));
+            sim.world().heal([uncopied]);
+            (1..3).for_each(|number| sim.world().start(node(0, number)));
+            sim.sleep(SOON * 2).await;
+            let expected = is_kept.then_some("halfway");
+            assert_eq!(read_as_next_holder(sim, node(0, 1)).await.as_deref(), expected);
+            sim.sleep(SOON * 2).await;
+            assert_eq!(text(&open(sim, node(0, 1)).await, "f").await.as_deref(), expected);
+        });
+    }
 }
 
 /// Notes the nodes that get a copy of what `home` writes from now on, and itself.

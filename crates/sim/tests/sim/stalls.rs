@@ -306,18 +306,18 @@ fn a_read_that_an_old_fast_path_began_below_the_floor_takes_a_newer_view() {
     });
 }
 
-/// The node wakes to a rename whose bytes have been freed, and stores it before it hears of that. Or it has died with
-/// the only copy.
+/// The node wakes with a rename whose bytes have been freed, or has died with the only copy. If the rename is still in its
+/// socket, it never stores it.
 #[test]
 fn a_late_rename_that_its_node_did_not_acknowledge_needs_no_operator() {
-    for dies in [false, true] {
+    for (is_stored, dies) in [(false, false), (true, false), (true, true)] {
         case(&[BRIEF, BRIEF], async move |sim| {
             let home = node(0, 0);
             publish(sim, node(0, 1), "f", "bytes").await;
             let client = open(sim, home).await;
             let uncopied =
                 sim.world().lose(move |from, _, it| from == home && matches!(it, Message::Copy { .. }));
-            client.stop_before_writing(ms(if dies { 0 } else { 100 }));
+            client.stop_before_writing(ms(if is_stored { 0 } else { 100 }));
             assert!(sim.within(ms(50), client.rename("f", "g")).await.is_none());
             sim.world().set_paused(home, true);
             sim.sleep(ms(100)).await;
@@ -335,7 +335,10 @@ fn a_late_rename_that_its_node_did_not_acknowledge_needs_no_operator() {
                 keep_tails(sim);
                 sim.sleep(AGES).await;
                 let other = open(sim, node(0, 2)).await;
-                assert!(published(sim, home).await.cut.lanes.values().any(|lane| !lane.held.is_empty()));
+                assert_eq!(
+                    published(sim, home).await.cut.lanes.values().any(|lane| !lane.held.is_empty()),
+                    is_stored
+                );
                 for site in [SiteId(0), SiteId(1)] {
                     let status = sim.status_of(site).await.unwrap();
                     assert!(status.caught_up && status.gone_bytes == 0, "{status:?}");

@@ -14,9 +14,9 @@ pub async fn stored_unsealed<T>(sim: &Sim, client: &Client, write: impl Future<O
     disk
 }
 
-/// Then another node restarts, so that nobody can prove that the write was never sealed, and the disk keeps it.
+/// Then another node restarts. Nobody can prove that the write was never sealed, so the disk keeps it.
 pub async fn stored_once<T>(sim: &Sim, client: &Client, write: impl Future<Output = T>) -> Disk {
-    let disk = stored_unsealed(sim, client, write).await;
+    let disk = stored_unsealed(sim, client, write).await.without_terms();
     sim.sleep(ms(600)).await;
     cut_power(sim, &[node(0, 2)]);
     sim.sleep(ms(600)).await;
