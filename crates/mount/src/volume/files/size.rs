@@ -43,9 +43,13 @@ impl Volume {
             && self.root.get().is_some()
     }
 
+    fn is_unproven(&self, ino: u64, size: u64) -> bool {
+        self.lacking_size(ino, size).is_some() || self.may_be_too_long(ino)
+    }
+
     /// Comes before an answer that shows a state of the file with this size.
     pub async fn tell_size(self: &Arc<Self>, ino: u64, size: u64) {
-        if self.lacking_size(ino, size).is_some() || self.may_be_too_long(ino) {
+        if self.kernel.get().is_some() && self.is_unproven(ino, size) {
             self.start_proof(ino, size).await;
         }
     }
@@ -58,7 +62,7 @@ impl Volume {
             let _turn = volume.files.proofs.take(&file).await;
             // Each way fails only for a file that the kernel cannot find, or that can no longer be read.
             _ = volume.store_last_byte(ino, size, Self::may_be_mapped).await;
-            if volume.lacking_size(ino, size).is_some() || volume.may_be_too_long(ino) {
+            if volume.is_unproven(ino, size) {
                 let asked = volume.have_size_asked(ino).await;
                 _ = volume.with_open(ino, |open| open.due_size = None);
                 if asked.is_err() && volume.lacking_size(ino, size).is_some() {
