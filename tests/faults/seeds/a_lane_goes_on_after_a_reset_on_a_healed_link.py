@@ -1,4 +1,3 @@
-# xfail
 """A link between two sites heals while a third site relays a lane. One connection on it is then reset.
 
 The far site must go on getting that lane. With `control`, no connection is reset.

@@ -52,6 +52,13 @@ impl Source {
     fn has_brought(&self, end: Offset, next: Offset) -> bool {
         end <= next || self.early.range(..end).next_back().is_some_and(|(_, run)| range_of(run).end == end)
     }
+
+    /// The same for the last run on a connection. One that was lost is confirmed if an earlier source has brought its
+    /// bytes, or it would fill the sender's window for good.
+    fn settle(&mut self, end: Offset, next: Offset) -> bool {
+        self.reached = self.reached.max((end <= next).then_some(end));
+        self.has_brought(end, next)
+    }
 }
 
 pub struct Puller {
@@ -281,7 +288,7 @@ impl Puller {
         let near =
             self.source.as_ref().map(|it| it.node).filter(|it| it.site == cx.me().site && *it != cx.me());
         self.detour.take_if(|detour| detour.holder == from);
-        match self.heard(stream).map(|source| source.has_brought(at, next)) {
+        match self.heard(stream).map(|source| source.settle(at, next)) {
             Some(false) => self.start(cx, from),
             Some(_) if !live => self.give_up_on_source(cx),
             Some(_) => self.timeouts = 0,

@@ -125,6 +125,48 @@ fn a_lane_on_several_connections_recovers_from_lost_messages() {
     });
 }
 
+/// Writes at node 0.0, whose connections are reset. Its runs arrive all the same, as from a source that the puller has left.
+async fn bypassed_by_an_earlier_stream<T>(sim: &Sim, write: impl Future<Output = T>) -> T {
+    let runs = Rc::new(RefCell::new(Vec::new()));
+    let kept = runs.clone();
+    let reset = sim.world().lose(move |from, to, message| {
+        let is_hit = from == node(0, 0) && to.site != from.site;
+        if let (true, Message::Shipped { after, run, head, .. }) = (is_hit, message.clone()) {
+            kept.borrow_mut().push((to, Message::Shipped { stream: u64::MAX, after, run, head }));
+        }
+        is_hit
+            && matches!(message, Message::Shipped { .. } | Message::Idle { .. })
+            && !kept.borrow().is_empty()
+    });
+    let written = write.await;
+    sim.sleep(ms(300)).await;
+    assert!(!runs.borrow().is_empty());
+    runs.take().into_iter().for_each(|(to, run)| sim.world().deliver_late(node(0, 1), to, run));
+    sim.world().heal([reset]);
+    written
+}
+
+#[test]
+fn a_lane_goes_on_when_an_earlier_stream_brings_the_window_that_a_reset_lost() {
+    case(&[THREE, THREE], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        bypassed_by_an_earlier_stream(sim, client.put("large", noise(0, 9 * MB))).await.unwrap();
+        arrives(sim, &client, ms(5000)).await;
+    });
+}
+
+#[test]
+fn a_light_lanes_lost_run_does_not_starve_the_bulk_lanes() {
+    case(&[THREE, THREE], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        bypassed_by_an_earlier_stream(sim, client.put("light", "data")).await.unwrap();
+        sim.sleep(ms(3000)).await;
+        let client = open(sim, node(0, 1)).await;
+        client.put("large", noise(0, 9 * MB)).await.unwrap();
+        arrives(sim, &client, ms(2000)).await;
+    });
+}
+
 #[test]
 fn runs_that_waited_for_a_slow_connection_are_copied_in_small_messages() {
     case(&[THREE, THREE], async |sim| {
