@@ -15,15 +15,16 @@ use plait_protocol::wire::patcher::{Frame, Patcher};
 use plait_protocol::wire::{self, Opening, ZoneRoute, lasting, peer::Message};
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::sleep;
+use tokio_util::io::InspectReader;
 
 use crate::descriptors::Descriptors;
 use crate::metrics::{self, COUNTERS};
 use crate::naps::Caller;
 use crate::shared::Shared;
 use crate::threads::{Kind, Seat};
-use crate::{clients, crowd, gateway, runs, sides, version};
+use crate::{clients, crowd, gateway, receipts, runs, sides, version};
 
 pub async fn accept(shared: Arc<Shared>, listener: TcpListener, own: Identity, descriptors: Descriptors) {
     loop {
@@ -132,7 +133,8 @@ pub async fn serve_node(
     seat: Option<Seat>,
 ) -> io::Result<()> {
     let (input, back) = tokio::io::split(&mut stream);
-    let mut input = Reader::new(input);
+    let read = Notify::new();
+    let mut input = Reader::new(InspectReader::new(input, |_: &[u8]| read.notify_one()));
     let version = match version::read(&mut input, &[wire::VERSION, lasting::VERSION]).await? {
         Ok(version) => version,
         Err(reason) => {
@@ -156,12 +158,19 @@ pub async fn serve_node(
     };
     let seat = seat.filter(|_| matches!(opening, Some(Opening::Direct)));
     match opening {
+        Some(Opening::Direct) if node.site != shared.router.me.site && version == wire::VERSION => {
+            tokio::select! {
+                biased;
+                ended = receipts::give(back, &read, false) => ended,
+                ended = receive(shared, (node, zone), version, input, seat) => ended,
+            }
+        }
         Some(Opening::Direct) => receive(shared, (node, zone), version, input, seat).await,
         Some(Opening::Routed(route)) if route.to == shared.router.me => tokio::select! {
             biased;
             ended = removal, if route.from != node => ended,
             ended = receive(shared, (route.from, zone), version, input, None) => ended,
-            error = gateway::beat(back) => Err(error),
+            ended = receipts::give(back, &read, true) => ended,
         },
         Some(Opening::Routed(route)) => tokio::select! {
             biased;

@@ -19,6 +19,7 @@ mod metrics;
 mod naps;
 mod outbound;
 mod process;
+mod receipts;
 mod replicas;
 mod reverse_dial;
 mod router;

@@ -16,14 +16,15 @@ use plait_protocol::wire::tails::Tails;
 use plait_protocol::wire::{self, Opening, Route, ZoneRoute, lasting};
 use prometheus_client::metrics::counter::Counter;
 use rustc_hash::FxHashMap;
-use tokio::io::{AsyncReadExt, AsyncWrite};
-use tokio::sync::{mpsc, watch};
+use tokio::io::AsyncWrite;
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::sleep;
+use tokio_util::io::InspectWriter;
 
 use crate::metrics::COUNTERS;
 use crate::router::{Hop, Router};
 use crate::threads::Threads;
-use crate::{gateway, runs};
+use crate::{gateway, receipts, runs};
 
 /// More than any stream's window.
 const MOST_QUEUED: usize = 80 << 20;
@@ -168,9 +169,10 @@ async fn deliver(router: Arc<Router>, node: NodeId, hops: Vec<Hop>, mut queue: Q
         [only] if only.node == node => Opening::Direct,
         _ => Opening::Routed(Route { from: router.me, to: node, hops_left: router.most_hops() }),
     };
-    let mut warned = false;
+    let (mut warned, is_far) = (false, node.site != router.me.site);
     while let Some(first) = queue.next().await {
-        let result = async { carry(router.connect(hops.clone()).await?, opening, first, &mut queue).await };
+        let result =
+            async { carry(router.connect(hops.clone()).await?, (opening, is_far), first, &mut queue).await };
         let Err(error) = result.await else { return };
         if tls::is_rejection(&error) && !std::mem::replace(&mut warned, true) {
             let error = tls::explain_rejection(&error);
@@ -183,20 +185,25 @@ async fn deliver(router: Arc<Router>, node: NodeId, hops: Vec<Hop>, mut queue: Q
 }
 
 /// `Ok` once the link is no longer wanted.
-async fn carry(stream: tls::Stream, opening: Opening, first: Message, queue: &mut Queue) -> io::Result<()> {
-    let (mut input, output) = tokio::io::split(stream);
+async fn carry(
+    stream: tls::Stream,
+    (opening, is_far): (Opening, bool),
+    first: Message,
+    queue: &mut Queue,
+) -> io::Result<()> {
+    let (input, output) = tokio::io::split(stream);
     let version = if matches!(first, Message::Lasting(_)) { lasting::VERSION } else { wire::VERSION };
-    let ended = async {
-        match opening {
-            Opening::Routed(_) => gateway::hear_beats(input).await,
-            // The peer never writes, so anything from it means that the connection is over.
-            _ => input.read_u8().await.err().unwrap_or(io::ErrorKind::InvalidData.into()),
+    // Other releases give no receipts.
+    let (written, gets_receipts) = (Notify::new(), is_far && version == wire::VERSION);
+    let output = InspectWriter::new(output, |_: &[u8]| {
+        if gets_receipts {
+            written.notify_one()
         }
-    };
+    });
     tokio::select! {
         biased;
         sent = send_all(gateway::open(output, version, queue.zone, opening)?, first, queue) => sent,
-        error = ended => Err(error),
+        ended = receipts::expect(input, &written, matches!(opening, Opening::Routed(_))) => ended,
     }
 }
 

@@ -1,4 +1,3 @@
-# xfail
 """The traffic between two sites passes a relay, as at a firewall. One TCP stream stands still there after 2 MB: the relay takes its bytes and
 passes none on. All other streams work, and so do new ones. The large put that meets the stall has 60 s for its flush.
 After that, a new session puts a large file in another container, and must flush it within 20 s. With `control`, no stream stalls."""
