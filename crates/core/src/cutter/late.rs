@@ -69,7 +69,9 @@ impl Late {
                 && may_be_uncleared
                 && promised.into_iter().chain([floor]).any(|floor| borrowed.is_passed_by(floor));
             let may_be_freed = sites.is_prepared_floor_unknown(cx) && {
-                let whole = whole.get_or_init(|| CopyMap::whole(roster, is_up));
+                // With no older site left, this state never ends. A node that is merely down must not hold logs back then.
+                let is_lasting = cx.other_sites().all(|site| site.id > cx.last_older_site());
+                let whole = whole.get_or_init(|| CopyMap::whole(roster, |node| is_lasting || is_up(node)));
                 let is_nowhere = |(lane, range): (_, Range<_>)| {
                     let offered = offers.iter().filter(|it| it.0.lane == lane).map(|it| it.1);
                     let lacking = whole.gaps(cx, lane, range, usize::MAX);

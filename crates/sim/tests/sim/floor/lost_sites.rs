@@ -107,3 +107,25 @@ fn a_wiped_sites_rename_that_found_no_room_does_not_show_after_its_source_is_fre
         sim.world().destroy_site(SiteId(1));
     });
 }
+
+#[test]
+fn the_last_site_shows_a_snapshot_and_what_follows_while_the_only_holder_of_some_bytes_is_down() {
+    for number in 0..3 {
+        case(&[Shape { remote_copies: 1, ..THREE }, THREE], async move |sim| {
+            let writer = open(sim, node(1, 0)).await;
+            writer.put("f", "bytes").await.unwrap();
+            writer.flush(SOON).await.unwrap();
+            sim.world().destroy_site(SiteId(1));
+            sim.retire(SiteId(1)).await;
+            crate::restarts::restart_site(sim, SiteId(0));
+            sim.sleep(SOON).await;
+            sim.world().end_process(node(0, number), plait_sim::Crash::PowerLoss);
+            sim.sleep(ms(1000)).await;
+            let home = node(0, (number + 1) % 3);
+            let client = open(sim, home).await;
+            client.session.create_snapshot("s").await.unwrap();
+            client.put("g", "later").await.unwrap();
+            sees(sim, &open(sim, home).await, "g", "later").await;
+        });
+    }
+}
