@@ -48,6 +48,8 @@ pub struct LockVoter {
     settled_meanwhile: BTreeMap<u64, u64>,
     pub read_barrier: Option<ReadBarrier>,
     pub proof: Option<ReadBarrier>,
+    /// The number of its first read barrier as a witness.
+    witnessed_from: Option<u64>,
     floor: Option<(CutName, Arc<Cut>)>,
     /// The floor trails the published cut by a second or two, so that nearly every view covers it.
     next_floor: Option<(CutName, Arc<Cut>)>,
@@ -85,6 +87,7 @@ impl LockVoter {
             settled_meanwhile: BTreeMap::new(),
             read_barrier: None,
             proof: None,
+            witnessed_from: None,
             floor: None,
             next_floor: None,
             sweeping,
@@ -96,9 +99,11 @@ impl LockVoter {
         matches!(self.phase, Phase::Voting(from) if from <= self.table.last_read_barrier)
     }
 
-    /// Its floor, once that has all that was closed before it began to vote.
+    /// Its floor, once that has all that was closed before it began to vote. It has forgotten which writes were recalled,
+    /// so that takes all that the site had acknowledged.
     pub fn whole_floor(&self) -> Option<&(CutName, Arc<Cut>)> {
-        self.floor.as_ref().filter(|_| self.is_voting() && !self.table.misses_closes)
+        let is_witnessed = self.witnessed_from.is_some_and(|from| from <= self.table.last_read_barrier);
+        self.floor.as_ref().filter(|_| self.is_voting() && !self.table.misses_closes && is_witnessed)
     }
 
     pub fn has_recovered(&self) -> bool {
@@ -241,6 +246,11 @@ impl LockVoter {
         if matches!(self.phase, Phase::Unasked) && voter.is_witness(cx) && cx.is_caught_up() {
             // The next node may stop before any holder asks.
             self.recover(cx);
+        }
+        if !voter.is_witness(cx) {
+            self.witnessed_from = None;
+        } else if self.witnessed_from.is_none() && !matches!(self.phase, Phase::Unasked) {
+            self.table.needed_read_barrier = *self.witnessed_from.insert(self.table.next_read_barrier);
         }
         if self.table.misses_closes
             && self.is_voting()

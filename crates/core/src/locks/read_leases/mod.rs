@@ -28,7 +28,7 @@ use crate::state::caller::Caller;
 use crate::state::context::Context;
 use crate::state::pace::Every;
 
-/// A published cut with all that was closed before the node began to vote, once it knows one.
+/// A published cut with all that was closed or recalled before the node began to vote, once it knows one.
 pub type Floor<'a> = Option<&'a (CutName, Arc<Cut>)>;
 
 #[derive(Default)]
@@ -54,11 +54,6 @@ pub struct ReadLeases {
 
 fn voter_group_of(voter_groups: &VoterGroups, lease: LeaseId) -> &[NodeId] {
     voter_groups.of((LockKind::Name, lease))
-}
-
-/// No lease is granted until then. So a site's first start need not wait for those of an earlier process.
-fn shows_data(cx: &Context) -> bool {
-    cx.cuts().published.as_ref().is_some_and(|(_, cut)| !cut.is_within(|_| 0))
 }
 
 fn next_poll(cx: &mut Context) -> PollId {
@@ -157,9 +152,7 @@ impl ReadLeases {
                 let key = (lease, session);
                 let vote = match (question, floor) {
                     (LeaseQuestion::GiveBack, _) => return self.grants.give_back(key),
-                    (LeaseQuestion::Take, Some(&(floor, _))) if shows_data(cx) => {
-                        self.grants.take(now, key, from, floor)
-                    }
+                    (LeaseQuestion::Take, Some(&(floor, _))) => self.grants.take(now, key, from, floor),
                     (LeaseQuestion::Take, _) => LeaseVote::Refused,
                     (LeaseQuestion::Recall(_), _) if self.knows_all_from.is_none_or(|from| now < from) => {
                         return;
@@ -206,9 +199,7 @@ impl ReadLeases {
 
     /// `has_recovered` once the nodes that the voter hears have left the earlier voter groups.
     pub fn tick(&mut self, cx: &mut Context, voter_groups: &VoterGroups, floor: Floor, has_recovered: bool) {
-        if cx.is_caught_up() && !shows_data(cx) {
-            self.knows_all_from = Some(cx.now());
-        } else if has_recovered {
+        if has_recovered {
             self.knows_all_from.get_or_insert(cx.now() + TERM);
         }
         if self.sweeping.due(cx.now(), ms(250)) {
