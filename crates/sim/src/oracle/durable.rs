@@ -68,6 +68,10 @@ impl Oracle {
         let is_at_hand = |block: &Block| has(block.lane, &block.range());
         let keeps = |record: &Record| {
             let mut solid = shown.clone();
+            // A rename that is on no disk keeps no write in a late file.
+            solid.retain(|it| {
+                self.files.renames_that_missed(op).all(|rename| rename != it) || self.is_on_a_disk(it)
+            });
             loop {
                 let live = self.live_blocks(op, record, &solid);
                 if !live.iter().all(|it| is_at_hand(it) || self.is_declared(it.lane, it.offset)) {
@@ -107,6 +111,11 @@ impl Oracle {
 
     pub(crate) fn exists(&self, lane: LaneId, range: &Range<Offset>) -> bool {
         self.disks.holders(lane, range).next().is_some()
+    }
+
+    pub(super) fn is_on_a_disk(&self, op: OpId) -> bool {
+        let mut places = self.history.ops[op].attempts.iter().map(|it| it.last);
+        places.any(|at| self.exists(at.lane, &(at.end - 1..at.end)))
     }
 
     /// Tells the operations of which the disks have a whole copy, between them.
