@@ -149,6 +149,13 @@ impl Oracle {
         let site = self.sessions[self.history.ops[op].session].site;
         if self.has_held(super::Excuse::Blind(site), self.now) {
             self.confirmed.blindly.insert(op);
+            // Its late file may name writes that were superseded and freed. Each freeing was checked at its time.
+            let is_freed = |block: Block| self.disks.freed.of(block.lane).bytes_within(block.range()) > 0;
+            self.confirmed.flushed.retain(|&(write, _)| {
+                let records = self.history.ops[write].attempts.iter().flat_map(|it| &it.records);
+                !(self.files.renames_that_missed(write).any(|it| it == op)
+                    && records.flat_map(Record::blocks).any(is_freed))
+            });
         }
         if self.safe_ones()(op) {
             self.confirmed.acknowledged.insert(op);
