@@ -102,14 +102,13 @@ impl Oracle {
         }
     }
 
-    /// Whether one of its views had a retired site's write that its own site has lost since, and no other has.
+    /// Whether one of its views had a retired site's write that its own site has lost since, and no disk has.
     fn has_viewed_the_forgotten(&self, session: &Session) -> bool {
         let mut places =
             session.viewed.iter().flat_map(|op| &self.history.ops[op].attempts).map(|it| it.last);
         self.disks.has_lost_one(session.site)
             && places.any(|Position { lane, end, .. }| {
-                self.retired.contains(&lane.author().site)
-                    && !self.sites.iter().any(|&site| self.is_stored(site, lane, end - 1))
+                self.retired.contains(&lane.author().site) && !self.exists(lane, &(end - 1..end))
             })
     }
 
