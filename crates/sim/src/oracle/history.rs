@@ -97,6 +97,8 @@ pub struct Op {
     pub own_put: Option<OpId>,
     /// A node refused it or one before it, so the session may have dropped it.
     pub refused: bool,
+    /// It was refused, and no disk had an earlier attempt when its session went on.
+    pub has_vanished: bool,
     /// Its caller was told that it changed nothing.
     pub void: bool,
     /// It names data or a cut that was stored before it.
@@ -109,7 +111,7 @@ pub struct Op {
 
 impl Op {
     pub fn is_dropped(&self) -> bool {
-        self.refused && self.attempts.is_empty()
+        self.refused && (self.attempts.is_empty() || self.has_vanished)
     }
 
     pub fn is_lost(&self) -> bool {
@@ -156,6 +158,7 @@ impl History {
                 let put = self.ops[id].own_put.iter().flat_map(|&put| &self.ops[put].attempts);
                 let blocks: Vec<_> = put.flat_map(|it| &it.records).flat_map(Record::blocks).collect();
                 let op = &mut self.ops[id];
+                op.has_vanished = false;
                 op.borrowed.iter_mut().for_each(|borrowed| borrowed.extend(&blocks));
                 require!(!op.void, "refusal: {:?} was stored, though its caller was told otherwise", op.key);
                 if op.attempts.iter().all(|attempt| !attempt.first.same_log(&position)) {

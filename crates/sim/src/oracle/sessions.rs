@@ -206,6 +206,12 @@ impl Oracle {
     }
 
     fn first_sent(&mut self, number: SessionNumber, op: &wire::Op) {
+        for id in 0..self.history.ops.len() {
+            let it = &self.history.ops[id];
+            if it.session == number && it.refused && it.returned.is_none() {
+                self.history.ops[id].has_vanished = !self.is_on_a_disk(id);
+            }
+        }
         let (session, id) = (&mut self.sessions[number], self.history.ops.len());
         let key = OrderKey { time: op.time, session: session.id };
         let (mut borrowed, mut own_put) = (None, None);
@@ -254,6 +260,7 @@ impl Oracle {
             borrowed,
             own_put,
             refused: false,
+            has_vanished: false,
             void: false,
             returned: None,
         };
