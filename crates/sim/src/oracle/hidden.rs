@@ -26,7 +26,7 @@ pub struct Hidden {
     key: OrderKey,
     /// What the copy must have, unless later writes may have changed that or its bytes may be gone.
     effect: Option<Effect>,
-    /// The bytes of that which went with a destroyed site. A copy may lack just those, if it says so.
+    /// The bytes of that which injected faults have taken. A copy may lack just those, if it says so.
     gone: Ranges,
 }
 
@@ -96,8 +96,8 @@ impl Oracle {
         }
     }
 
-    /// The bytes of a write that were stored at a destroyed site, and that no other site has.
-    fn gone_with_a_site(&self, op: OpId, path: &Path) -> Ranges {
+    /// The bytes of a write that no disk has, since its site was destroyed, or lost disks and no node freed them.
+    fn gone_by_faults(&self, op: OpId, path: &Path) -> Ranges {
         let (mut gone, mut left) = (Ranges::default(), Ranges::default());
         let records = self.history.ops[op].attempts.iter().flat_map(|it| &it.records);
         for record in records.filter(|record| record.path == *path) {
@@ -106,7 +106,11 @@ impl Oracle {
                 let is_gone = piece.block().is_some_and(|block| {
                     let range = block.range();
                     let mut holders = self.disks.holders(block.lane, &range).chain([block.lane.author()]);
+                    let is_freed = self.disks.freed.of(block.lane).bytes_within(block.range()) > 0;
                     holders.all(|node| self.destroyed.contains(&node.site))
+                        || (self.disks.has_lost_one(block.lane.author().site)
+                            && !self.exists(block.lane, &range)
+                            && !is_freed)
                 });
                 if is_gone { &mut gone } else { &mut left }.insert(at..at + piece.size());
                 at += piece.size();
@@ -165,7 +169,7 @@ impl Oracle {
                 } else {
                     continue;
                 };
-                let gone = self.gone_with_a_site(id, path);
+                let gone = self.gone_by_faults(id, path);
                 hidden.push(Hidden { path: path.clone(), key, effect: effect.cloned(), gone });
             }
         }
