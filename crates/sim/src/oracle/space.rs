@@ -84,7 +84,9 @@ impl Oracle {
         for (id, record) in self.history.records().filter(|(_, it)| it.blocks().any(|it| is_hit(&it))) {
             let op = &self.history.ops[id];
             let is_stuck = || op.returned.is_none() && self.is_behind_an_unshown_borrower(id, record);
-            if !record.lost && (self.is_timely(id) || !(op.leans || is_stuck())) {
+            // The floor has another attempt, which stands for this one.
+            let is_spare = unlost.has(id) && !self.floor_of(node).contains(record.at);
+            if !record.lost && !is_spare && (self.is_timely(id) || !(op.leans || is_stuck())) {
                 let [live, still] = [&floor, &unlost].map(|shown| self.live_blocks(id, record, shown));
                 let needed = live.into_iter().find(|it| is_hit(it) && still.contains(it));
                 require_eq!(needed, None, "freed: {node} has freed what its floor leaves of {:?}", op.key);
