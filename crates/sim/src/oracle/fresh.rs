@@ -71,7 +71,7 @@ impl Oracle {
     }
 
     /// A disk of the site that had `cut` has been taken away.
-    pub(super) fn cut_went_back(&mut self, site: SiteId, cut: Option<Arc<Cut>>) {
+    pub fn cut_went_back(&mut self, site: SiteId, cut: Option<Arc<Cut>>) {
         let had = self.within(&cut.unwrap_or_default().into());
         self.freshness.site(site).taken_back.extend(had.iter());
         self.freshness.site(site).has_caught_up = false;

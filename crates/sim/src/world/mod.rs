@@ -116,6 +116,9 @@ impl World {
 
     /// Writes the topology into the nodes' configuration, and starts the nodes that it adds.
     pub fn configure(&mut self, topology: Topology) {
+        for node in self.nodes().into_iter().filter(|&node| topology.is_removed(node)) {
+            self.oracle.cut_went_back(node.site, self.hosts[&node].disk.cut());
+        }
         self.oracle.configured(&topology);
         self.topology = topology;
         let nodes = self.nodes();
