@@ -97,9 +97,24 @@ impl Oracle {
     pub(super) fn may_be_stranded(&self, op: OpId) -> bool {
         let session = &self.sessions[self.history.ops[op].session];
         match session.early {
-            true => !self.destroyed.is_empty() && (self.lost.is_empty() || self.has_ended_lanes),
+            true => {
+                !self.destroyed.is_empty()
+                    && (self.lost.is_empty()
+                        || self.has_ended_lanes
+                        || self.has_viewed_the_undeclared(session))
+            }
             false => self.has_ended_lanes && self.has_viewed_the_forgotten(session),
         }
+    }
+
+    /// Whether one of its early views had a destroyed site's chunk that no disk has, and that is not yet declared lost.
+    fn has_viewed_the_undeclared(&self, session: &Session) -> bool {
+        self.history.chunks().any(|at @ Position { lane, end, .. }| {
+            self.destroyed.contains(&lane.author().site)
+                && session.early_cut.contains(at)
+                && !self.exists(lane, &(end - 1..end))
+                && !self.is_declared(lane, end - 1)
+        })
     }
 
     /// Whether one of its views had a retired site's write that its own site has lost since, and no disk has.

@@ -185,6 +185,11 @@ impl History {
         }
     }
 
+    /// Where each chunk ends, with or without records.
+    pub fn chunks(&self) -> impl Iterator<Item = Position> {
+        self.links.iter().map(|&(at, ..)| at)
+    }
+
     pub fn records(&self) -> impl Iterator<Item = (OpId, &Record)> {
         let attempts =
             self.ops.iter().enumerate().flat_map(|(id, op)| op.attempts.iter().map(move |it| (id, it)));
