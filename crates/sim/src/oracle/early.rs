@@ -133,10 +133,10 @@ impl Oracle {
         let survivors =
             self.sites.iter().filter(|it| !self.retired.contains(it) && !self.destroyed.contains(it));
         let shown: Vec<_> = survivors.map(|&site| self.newest_cut(site)).collect();
-        self.history.ops.iter().flat_map(|op| &op.attempts).any(|it| {
-            self.retired.contains(&it.last.lane.author().site)
-                && early_cut.contains(it.last)
-                && !shown.iter().any(|cut| cut.contains(it.last))
+        self.history.chunks().any(|at| {
+            self.retired.contains(&at.lane.author().site)
+                && early_cut.contains(at)
+                && !shown.iter().any(|cut| cut.contains(at))
         })
     }
 
