@@ -101,16 +101,22 @@ impl Sim {
             status if !status.missing.is_empty() && self.world().oracle.has_lost_data() => Ok(false),
             status if status.waiting.is_some() && self.world().sites().len() == 1 => Ok(false),
             status if status.short_of_copies_bytes > 0 || !status.index_complete => {
-                // Bytes that only a destroyed site had are listed as missing once it is retired.
-                if self.now() > began + PATIENCE / 2 && self.world().oracle.needs_a_destroyed_site(node.site)
-                {
-                    self.retire_destroyed().await;
-                }
+                self.retire_if_awaited(node.site, began).await;
                 Err(format!("{status:?}"))
             }
             _ => Ok(true),
         };
         self.insist("a drain", drained).await
+    }
+
+    /// For a site that has been short of copies `since` then. Bytes that only a destroyed site had are listed as missing
+    /// once that is retired.
+    pub(crate) async fn retire_if_awaited(&self, site: SiteId, since: Duration) -> bool {
+        let is_due = self.now() > since + PATIENCE / 2 && self.world().oracle.needs_a_destroyed_site(site);
+        if is_due {
+            self.retire_destroyed().await;
+        }
+        is_due
     }
 
     pub(crate) async fn retire_destroyed(&self) {

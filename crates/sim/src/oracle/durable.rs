@@ -420,15 +420,19 @@ impl Oracle {
             || (self.disks.damaged.is_some() && self.sites.iter().any(|&it| self.has_a_bare_snapshot(it)))
     }
 
-    /// Whether the site shows bytes that no disk has, and that a destroyed site had.
+    /// Whether the site must keep bytes that no disk has, and that a destroyed site had.
     pub fn needs_a_destroyed_site(&self, site: SiteId) -> bool {
         let shown = self.reached(|it| it == site);
         let went_with_one = |block: &Block| {
             let had = |&site: &SiteId| self.disks.seemed_to_have(site, block.lane, &block.range(), Now::ZERO);
             !self.exists(block.lane, &block.range()) && self.destroyed.iter().any(had)
         };
+        // No floor passes what has superseded them since, while that site is silent.
+        let floor = self.passed(&self.floors.highest);
         let mut records = self.history.records().filter(|(op, it)| shown.has(*op) && !it.lost);
-        records.any(|(op, it)| self.live_blocks(op, it, &shown).iter().any(went_with_one))
+        records.any(|(op, it)| {
+            [&shown, &floor].iter().any(|view| self.live_blocks(op, it, view).iter().any(went_with_one))
+        })
     }
 
     /// Whether that was more than a batch that was never sealed.

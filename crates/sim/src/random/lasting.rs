@@ -32,11 +32,17 @@ pub async fn run(sim: &Sim) {
     sim.rescue_sites().await;
     let mut sites = sim.world().sites();
     for &site in &sites {
+        let began = sim.now();
         let restored = async || match sim.status_of(site).await? {
             status if status.publishing && status.index_complete && status.short_of_copies_bytes == 0 => {
                 Ok(())
             }
-            status => Err(format!("{status:?}")),
+            status => {
+                if sim.retire_if_awaited(site, began).await {
+                    sim.tend(site).await?;
+                }
+                Err(format!("{status:?}"))
+            }
         };
         sim.insist("recovery", restored).await;
     }
