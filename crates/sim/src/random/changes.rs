@@ -22,7 +22,7 @@ async fn change_cluster(stage: &Stage, node: NodeId) {
     let count = |name| sim.world().faults.count(name);
     let sites = sim.world().sites();
     let sites_ever = sim.world().topology.sites.len();
-    let dispensable = sim.world().can_do_without(node);
+    let dispensable = sim.world().can_do_without(node) && !stage.emphasis.intact;
     let choice = if stage.emphasis.losses && sim.one_in(2) { 4 } else { sim.random(0..7) };
     match choice {
         0 => {
@@ -49,7 +49,9 @@ async fn change_cluster(stage: &Stage, node: NodeId) {
             count("site added");
             sim.add_site(Shape::of(sim.random(2..=3))).await;
         }
-        4 | 5 if sites.len() > 1 && sites.len() == sites_ever => lose_site(stage, node.site).await,
+        4 | 5 if sites.len() > 1 && sites.len() == sites_ever && !stage.emphasis.intact => {
+            lose_site(stage, node.site).await
+        }
         _ => {
             count("index resharded");
             sim.reshard(node.site, sim.pick(&[1, 2, 3, 4, 8])).await;

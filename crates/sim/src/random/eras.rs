@@ -31,6 +31,7 @@ pub async fn run(stage: &Stage) {
     let sim = &stage.sim;
     let mut upheavals = vec![None, None, PowerCut, Restore];
     upheavals.extend((0..3).map(|_| sim.pick(&[None, PowerCut, RollingRestart, Restore, Muddle])));
+    upheavals.retain(|it| !(stage.emphasis.intact && matches!(it, Restore | Muddle)));
     let (mut backups, mut dead, mut partition) = (Vec::new(), BTreeSet::new(), Vec::new());
     let (has_deaths, has_wrong_clocks) = (!sim.one_in(3), !sim.one_in(3));
     while stage.is_on() {
@@ -42,7 +43,8 @@ pub async fn run(stage: &Stage) {
         sim.sleep(before_its_end).await;
 
         let sites = sim.world().sites();
-        if backups.len() > 2 && sites.len() == sim.world().topology.sites.len() && sim.one_in(2) {
+        let may_lose_one = !stage.emphasis.intact && sites.len() == sim.world().topology.sites.len();
+        if backups.len() > 2 && may_lose_one && sim.one_in(2) {
             lose_site(stage, sim.pick(&sites)).await;
         }
         sim.world().faults.count("new era");

@@ -20,8 +20,8 @@ use std::rc::Rc;
 use futures::future::{join, join_all, join5};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
-pub use self::emphasis::EMPHATIC;
 use self::emphasis::Emphasis;
+pub use self::emphasis::{EMPHATIC, INTACT};
 pub use self::room::deletes_free_everything;
 use self::stage::Stage;
 use crate::{Record, Shape, Sim, Trace, ms};
@@ -122,6 +122,10 @@ pub fn run(seed: u64, trace: Trace) -> Record {
             policy::withheld_writes_can_be_admitted(&sim).await;
             policy::quota_is_exact(&sim).await;
         }
+        assert!(
+            !emphasis.intact || !sim.world().oracle.has_been_damaged_since(ms(0)),
+            "a fault has harmed a disk"
+        );
     })
 }
 

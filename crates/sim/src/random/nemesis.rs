@@ -95,6 +95,10 @@ fn strikes_several(fault: Fault) -> bool {
     matches!(fault, SitePowerLoss | FullSite | OlderDisks | Resets)
 }
 
+fn harms_a_disk(fault: Fault) -> bool {
+    matches!(fault, EmptyDisk | OlderDisk | DiskReturns | OlderDisks | FlippedBits)
+}
+
 /// Each run draws from a few kinds of fault only, so that rare ones meet each other.
 pub async fn run(stage: &Stage) {
     let sim = &stage.sim;
@@ -102,6 +106,7 @@ pub async fn run(stage: &Stage) {
     let chosen = |&(fault, _): &(Fault, _)| if only_remote { !is_local(fault) } else { sim.one_in(odds) };
     let mut mix: Vec<_> = FAULTS.into_iter().filter(chosen).collect();
     mix.retain(|&(fault, _)| !(stage.emphasis.lone && strikes_several(fault)));
+    mix.retain(|&(fault, _)| !(stage.emphasis.intact && harms_a_disk(fault)));
     let victims = RefCell::new(BTreeMap::new());
     let nodes = sim.world().nodes();
     for node in nodes.into_iter().filter(|_| mix.iter().any(|&(fault, _)| fault == Clock) && sim.one_in(3)) {

@@ -47,7 +47,8 @@ impl Stage {
         let (clients, tokens, views, words, ambushes) = Default::default();
         let (sync, index) = (Duration::from_micros(sim.pick(&[700, 700, 5000, 30_000])), sim.a_while(ms(10)));
         let usual = Conditions { sync, index, ..Conditions::default() };
-        let heavy = (sim.one_in(8) && !emphasis.eras) || emphasis.large_renames;
+        let heavy =
+            (sim.one_in(if emphasis.intact { 3 } else { 8 }) && !emphasis.eras) || emphasis.large_renames;
         let nodes = sim.world().nodes();
         nodes.into_iter().for_each(|node| sim.world().change(node, |conditions| *conditions = usual));
         let stretch = if sim.one_in(16) || emphasis.long { 4 } else { 1 };

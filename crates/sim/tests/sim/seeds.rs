@@ -28,6 +28,11 @@ fn twenty_with_an_emphasis() {
 }
 
 #[test]
+fn twenty_that_harm_no_disk() {
+    pass(random::INTACT..random::INTACT + 20);
+}
+
+#[test]
 fn a_seed_gives_the_same_trace_twice() {
     let records = [0, 1, 2, 3].map(|seed| random::run(seed, Trace::Digest));
     assert_eq!(records, [0, 1, 2, 3].map(|seed| random::run(seed, Trace::Digest)));
