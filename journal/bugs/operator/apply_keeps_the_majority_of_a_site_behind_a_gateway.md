@@ -1,0 +1,14 @@
+# `apply` costs a site behind a gateway its majority
+
+**Found by.** An independent test of the operator's tools.
+
+**How it showed.** Brisk had two nodes behind a gateway. The operator at Arden ran `grow` for two more, and `apply` before they were installed. It succeeded, and Brisk then served no read.
+The manual says that `apply` refuses while so many new nodes are absent that the site would lose its majority, and that `plait admin` works from any one site. It takes plain use.
+2 of 2 runs failed, and 0 of 2 without the firewall.
+
+**Cause.** By reading: `Cluster::check_growth` in `crates/cli/src/commands/admin/cluster.rs` looks only at the sites where the command has a session. The others get the topology
+from those, unchecked. `check_room` skips such a site too.
+
+**Fix.** Open. Not tried. Start the new nodes before `apply`, or run it at their site.
+
+**Test.** `tests/faults/operator/apply_keeps_the_majority_of_a_site_behind_a_gateway.py`.
