@@ -76,13 +76,8 @@ pub struct Conflict {
 }
 
 impl Reader {
-    pub(crate) async fn ask_at_its_view(&self, read: Read) -> Result<Value> {
-        let at = self.view().cloned().map_or(At::Latest, At::Pinned);
-        Ok(self.session().call(Call::Read { at, read }).await?.value)
-    }
-
     async fn steps(&self, query: HistoryQuery) -> Result<Page<Steps>> {
-        let Value::History(pages) = self.ask_at_its_view(Read::History(query)).await? else {
+        let Value::History(pages) = self.ask(Read::History(query)).await? else {
             return Err(unexpected());
         };
         pages.merge().map_err(|_| unexpected())
@@ -110,7 +105,7 @@ impl Reader {
     ) -> Result<BTreeMap<(LaneId, LogId), Option<String>>> {
         let mut users: BTreeMap<_, _> = logs.map(|log| (log, None)).collect();
         for logs in users.keys().copied().collect::<Vec<_>>().chunks(LostQuery::LOGS) {
-            match self.ask_at_its_view(Read::Lost(LostQuery::Authors(logs.into()))).await? {
+            match self.ask(Read::Lost(LostQuery::Authors(logs.into()))).await? {
                 Value::Authors(names) => users.extend(logs.iter().copied().zip(names)),
                 _ => return Err(unexpected()),
             }

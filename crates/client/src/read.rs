@@ -75,6 +75,11 @@ impl Reader {
         Self { session, ..self.clone() }
     }
 
+    /// Makes one request at its view.
+    pub(crate) async fn ask(&self, read: Read) -> Result<Value> {
+        self.clone().request(read).await
+    }
+
     /// Makes one request, and fixes the view if the response says that more will follow.
     async fn request(&mut self, read: Read) -> Result<Value> {
         self.finish(self.start(read)).await

@@ -21,15 +21,26 @@ pub type Matches = BoxStream<'static, Result<(Vec<Stat>, Usage)>>;
 pub type Sums = BTreeMap<Path, Usage>;
 
 impl Reader {
+    /// Whether the view has a write to the container. Deleted files count.
+    pub async fn has_container(&self) -> Result<bool> {
+        // A snapshot is only made of a container that exists, and need not keep the records of deleted files.
+        if self.session().0.snapshot.get().is_some_and(|(name, _)| !name.starts_with('@')) {
+            return Ok(true);
+        }
+        match self.ask(Read::Exists).await? {
+            Value::Written(exists) => Ok(exists),
+            _ => Err(unexpected()),
+        }
+    }
+
     async fn search_pages(&self, dir: &Path, goal: Goal) -> Result<BoxStream<'static, Result<Searched>>> {
         let first = Box::new(Search { dir: dir.clone(), after: None, goal });
         let ask = Read::Search(ShardId { of: 0, number: 0 }, first.clone());
-        let Value::Shards(shards) = self.ask_at_its_view(ask).await? else { return Err(unexpected()) };
+        let Value::Shards(shards) = self.ask(ask).await? else { return Err(unexpected()) };
         let pages = |shard| {
             stream::try_unfold(Some((self.clone(), first.clone())), move |next| async move {
                 let Some((view, mut search)) = next else { return Ok(None) };
-                let Value::Searched(page) = view.ask_at_its_view(Read::Search(shard, search.clone())).await?
-                else {
+                let Value::Searched(page) = view.ask(Read::Search(shard, search.clone())).await? else {
                     return Err(Error::Unavailable("the index was split anew during the search".into()));
                 };
                 search.after.clone_from(&page.until);
@@ -88,16 +99,17 @@ impl Session {
     /// The containers that have been written to, and that the credentials may read.
     /// The session must be on one that is not placed. Those that are placed only at other sites are left out.
     pub async fn containers(&self) -> Result<BTreeSet<Container>> {
-        let (mut all, topology) = futures::try_join!(self.containers_in_its_zone(), self.topology())?;
+        let (mut all, topology) = futures::try_join!(self.containers_in_its_zone(true), self.topology())?;
         all.retain(|container| topology.zone_of(container.as_str()) == self.zone());
         for zone in self.placed_zones().await? {
-            all.extend(zone.containers_in_its_zone().await?);
+            all.extend(zone.containers_in_its_zone(true).await?);
         }
         Ok(all)
     }
 
-    pub(crate) async fn containers_in_its_zone(&self) -> Result<BTreeSet<Container>> {
-        match self.latest().ask_at_its_view(Read::Containers).await? {
+    /// Unless `only_shown`, it has all that [were written](Self::was_written).
+    pub(crate) async fn containers_in_its_zone(&self, only_shown: bool) -> Result<BTreeSet<Container>> {
+        match self.latest().ask(Read::Containers { only_shown }).await? {
             Value::Containers(all) => Ok(all.into_iter().collect()),
             _ => Err(unexpected()),
         }

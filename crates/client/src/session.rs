@@ -277,6 +277,32 @@ impl Session {
         .await
     }
 
+    /// Makes later writes depend on all that another session at the site has written and seen, as far as
+    /// [placements](Self::wait_for) allow. A call that reads in one session and writes in another needs it.
+    pub async fn carry_on_from(&self, other: &Self) -> Result<()> {
+        match Arc::ptr_eq(&self.0, &other.0) {
+            true => Ok(()),
+            false => self.wait_for(&other.token().await?, self.0.timeout).await,
+        }
+    }
+
+    /// Likewise, for writes that remove what `other` has copied. Where no cause can say so, that is flushed instead.
+    pub async fn rely_on(&self, other: &Self) -> Result<()> {
+        if self.zone() != other.zone() && other.has_second_site().await? {
+            other.flush(self.0.timeout).await?;
+        }
+        self.carry_on_from(other).await
+    }
+
+    async fn has_second_site(&self) -> Result<bool> {
+        let (zone, topology) = (self.zone(), self.topology().await?);
+        Ok(topology
+            .live_sites()
+            .filter(|site| zone.is_placed() || topology.main_zone(site.id) == zone)
+            .count()
+            > 1)
+    }
+
     pub(crate) async fn await_position(&self, position: Position, timeout: Duration) -> Result<()> {
         let call = self.visibility_call(Deps { positions: vec![position], whole: None });
         self.await_shown(call, "the token's writes", timeout).await

@@ -66,10 +66,11 @@ fn path_of(request: &Request) -> Option<&Path> {
             | Read::Nothing
             | Read::Snapshots { .. }
             | Read::Written
+            | Read::Exists
             | Read::Voided
             | Read::History(_)
             | Read::ConflictCounts
-            | Read::Containers
+            | Read::Containers { .. }
             | Read::Search(..)
             | Read::Lost(_) => None,
         },

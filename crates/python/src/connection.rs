@@ -242,6 +242,14 @@ impl Connection {
         })
     }
 
+    fn carry_on_from(&self, py: Python<'_>, other: &Self) -> PyResult<()> {
+        block(py, self.0.get(py)?.carry_on_from(other.0.get(py)?))
+    }
+
+    fn rely_on(&self, py: Python<'_>, other: &Self) -> PyResult<()> {
+        block(py, self.0.get(py)?.rely_on(other.0.get(py)?))
+    }
+
     fn remove_seen(&self, py: Python<'_>, view: &Reader, path: &[u8]) -> PyResult<()> {
         block(py, self.0.get(py)?.remove_seen(view.inner(py)?, path))
     }

@@ -119,7 +119,7 @@ impl Reader {
     }
 
     fn was_written(&self, py: Python<'_>) -> PyResult<bool> {
-        block(py, self.0.get(py)?.session().was_written())
+        block(py, self.0.get(py)?.has_container())
     }
 
     /// The file at this fixed view, with its identity, and its bytes if it is `small` or else a [`Version`].

@@ -113,7 +113,7 @@ impl ReadSession {
     }
 
     pub async fn was_written(&self) -> Result<bool> {
-        if !self.was_written.load(Relaxed) && self.session.was_written().await? {
+        if !self.was_written.load(Relaxed) && self.session.latest().has_container().await? {
             self.was_written.store(true, Relaxed);
         }
         Ok(self.was_written.load(Relaxed))

@@ -39,6 +39,7 @@ pub async fn copy_between(
             progress.add_bytes(chunk.len());
             upload.write(chunk).await?;
         }
+        session.carry_on_from(view.session()).await?;
         Ok(upload.commit(path, Write::Put(file.attrs)).await?.await?)
     };
     let copy = |work: Work<Stat>| async {
@@ -47,6 +48,7 @@ pub async fn copy_between(
                 // An implicit directory stays implicit, and a container's root has no record.
                 batch.retain(|stat| stat.last.is_some() && !(to.is_root() && stat.path == *from));
                 let files = batch::fetch(view, batch).await?.into_iter();
+                session.carry_on_from(view.session()).await?;
                 let files = files.map(|(stat, data)| Ok((target(&stat)?, stat.attrs(), data)));
                 put_batch(merge, files.collect::<Vec<_>>(), progress).await
             }
@@ -56,6 +58,7 @@ pub async fn copy_between(
     batch::divide_pages(batch::list_tree(view, top, progress)?)
         .try_for_each_concurrent(AT_ONCE, copy)
         .await?;
+    session.carry_on_from(view.session()).await?;
     merge.finish(progress).await?;
     progress.finish()
 }

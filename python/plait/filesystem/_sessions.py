@@ -75,6 +75,7 @@ def above_all(path: str) -> Iterator[str]:
 _Key = tuple[str | None, str | None, float, str]
 # fsspec makes a file system for each thread. They share sessions, so that a process reads its own writes.
 _shared: "weakref.WeakValueDictionary[_Key, SharedSession]" = weakref.WeakValueDictionary()
+_timeouts: set[float] = set()
 
 
 class DefaultConfig:
@@ -93,16 +94,25 @@ class Sessions:
         named = self._default_config if config is None else config
         self._config = None if named is None else os.path.abspath(named)
         self._after, self._timeout = after, timeout
+        _timeouts.add(timeout)
         self._held: dict[str, SharedSession] = {}
 
     def on(self, container: str) -> SharedSession:
-        key = (self._config, self._after, self._timeout, container)
+        # A snapshot may exist only once the token's writes do, and its session never moves on.
+        key = (self._config, self._after if "@" in container else None, self._timeout, container)
         session = _shared.get(key)
         if session is None or not session._is_current():
             opened = self._connect(container)
             if session is not None:
                 _shared[key] = opened
             session = _shared.setdefault(key, opened)
+        if "@" not in container:
+            if self._after and self._held.get(container) is not session:
+                session.wait_for(self._after, self._timeout)
+            # A session has one time-out. Those that differ only in that pass their causes on.
+            for timeout in _timeouts - {self._timeout}:
+                if (other := _shared.get((self._config, None, timeout, container))) and not other.closed:
+                    session._link.connection().carry_on_from(other._link.connection())
         self._held[container] = session
         return session
 

@@ -1,4 +1,3 @@
-# xfail
 """A step reads its input with `storage_options={"after": token}`, as docs/fsspec.md shows, and writes its output to the same
 container with `flush=True`. No site may show the output without the input, and the flush must cover the input. The first
 site is lost just after the flush. In the control the read and the write have the same options."""

@@ -1,4 +1,3 @@
-# xfail
 """A step at Arden follows a large upload, and writes the first files of a new container. They reach Brisk before the upload,
 so Brisk holds them back. There the container must be missing, or have its files. It must not be empty, and
 `plait cp -r --delete` from it must not empty a local folder. With `control`, the step does not follow the upload."""

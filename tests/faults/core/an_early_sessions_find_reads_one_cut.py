@@ -1,4 +1,3 @@
-# xfail
 """A session with early views runs `find` over 60,000 files. After the first match, another session renames a folder within that tree, so every
 cut has 60,000 files. `find` must give that many. A view from before the rename must also keep its answer.
 With `control`, the reader has ordinary views."""

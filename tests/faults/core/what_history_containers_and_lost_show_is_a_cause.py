@@ -1,4 +1,3 @@
-# xfail
 """A large input at Arden takes a minute to reach Brisk. A step at Arden learns of it through `history`, `containers` or
 `get_lost`, and writes a small result. Brisk must not show the result while the same call there lacks the input.
 With `control`, the step also waits for the token of the input's writer."""

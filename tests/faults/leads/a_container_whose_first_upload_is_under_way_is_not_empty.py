@@ -1,4 +1,3 @@
-# xfail
 """A container's only write is one large put. While its bytes are on their way to Brisk, the container must be missing there, or have the file.
 It must not be empty, and `plait cp -r --delete` from it must not empty a local folder. The same holds at the writer's own site, while
 `plait put -` still reads its pipe. With `control`, the files are small."""

@@ -1,4 +1,3 @@
-# xfail
 """A copy must not show at another site before the file that it was made from.
 
 Arden writes a large file and then its manifest, in one session, behind a slow link. The manifest is then copied.

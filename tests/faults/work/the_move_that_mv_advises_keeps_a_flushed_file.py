@@ -1,4 +1,3 @@
-# xfail
 """Moving a tree between containers, in the way that `plait mv` advises, must not lose a flushed file with one site.
 
 The control adds `--flush` to the copy.

@@ -71,7 +71,7 @@ impl Command {
             Self::Conflicts { container, json, opening } => {
                 let session = opening.open(config, &container).await?;
                 let conflicts = session.latest().conflicts().await?;
-                if conflicts.is_empty() && !session.was_written().await? {
+                if conflicts.is_empty() && !session.latest().has_container().await? {
                     eprintln!("plait: this site has seen no write to that container");
                 }
                 match json || conflicts.is_empty() {

@@ -97,7 +97,7 @@ impl Command {
 
 /// What `remote` leads to. A container that was never written to is not an empty directory.
 pub async fn find(view: &Reader, remote: &Remote, last: Last) -> Result<Stat> {
-    let found = match remote.path.is_root() && !view.session().was_written().await? {
+    let found = match remote.path.is_root() && !view.has_container().await? {
         true => Err(Error::NotFound(Path::default())),
         false => view.find(remote.name(), last).await,
     };
@@ -106,7 +106,7 @@ pub async fn find(view: &Reader, remote: &Remote, last: Last) -> Result<Stat> {
 
 /// Blames a miss on the container's name if that is its cause.
 async fn or_no_container<T>(view: &Reader, remote: &Remote, found: Result<T, Error>) -> Result<T> {
-    if matches!(found, Err(Error::NotFound(_))) && !view.session().was_written().await? {
+    if matches!(found, Err(Error::NotFound(_))) && !view.has_container().await? {
         bail!("no such file or directory: this site has seen no write to the container {}", remote.container);
     }
     Ok(found?)

@@ -42,7 +42,7 @@ impl Command {
             Self::Create(Change { container, name, writing }) => {
                 let create = async |session: &Session| {
                     anyhow::ensure!(
-                        session.was_written().await?,
+                        session.latest().has_container().await?,
                         "this site has seen no write to the container {container}"
                     );
                     Ok(session.create_snapshot(&name).await.map(drop)?)

@@ -116,9 +116,9 @@ impl Command {
             Self::Mv { from, to, writing } => {
                 ensure!(
                     from.container == to.container,
-                    "mv stays within one container; use cp -r, then rm -r"
+                    "mv stays within one container; use cp -r --flush, then rm -r"
                 );
-                ensure!(!from.path.is_root(), "a container cannot be renamed; use cp -r, then rm -r");
+                ensure!(!from.path.is_root(), "a container cannot be renamed; use cp -r --flush, then rm -r");
                 let into = to.path.is_root() || to.slash && !from.slash;
                 let target = if into {
                     to.path.join(remote::file_name(&from.path))?.as_bytes().into()

@@ -81,6 +81,7 @@ async fn no_request_reaches_a_container_without_a_right_to_it() {
         Read::Layout(path("f")),
         Read::PlainLayout { from: path("f"), to: path("g") },
         Read::Written,
+        Read::Exists,
         Read::EntryTimes(vec![dir.clone()]),
         Read::List { dir: dir.clone(), recursive: true, after: None, limit: 9, detail: Detail::Layout },
         Read::Snapshots { name: None, after: None },

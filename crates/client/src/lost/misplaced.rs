@@ -112,7 +112,7 @@ impl Session {
     /// Those of the placed containers that have such files.
     pub(crate) async fn misplaced(&self, placed: &[Placed]) -> Result<Vec<String>> {
         let mut found = Vec::new();
-        for container in self.containers_in_its_zone().await? {
+        for container in self.containers_in_its_zone(false).await? {
             let container = container.to_string();
             if placed.iter().any(|it| it.containers.contains(&container))
                 && let Some(session) = self.visit(ZoneId::DEFAULT, &container, self.0.timeout).await?

@@ -65,7 +65,9 @@ fn of_telling(Telling { held, want, wrote, unasked_until, .. }: &Telling) -> Nee
 fn of_read(read: &Read) -> Need {
     match read {
         // The guard leaves the containers that it cannot read out of a list of void writes.
-        Read::View | Read::Nothing | Read::Voided | Read::ConflictCounts | Read::Containers => Need::Nothing,
+        Read::View | Read::Nothing | Read::Voided | Read::ConflictCounts | Read::Containers { .. } => {
+            Need::Nothing
+        }
         Read::Stat(_)
         | Read::Get { .. }
         | Read::Layout(_)
@@ -77,6 +79,7 @@ fn of_read(read: &Read) -> Need {
         | Read::Changes { .. }
         | Read::Growth { .. }
         | Read::Written
+        | Read::Exists
         | Read::Fate { .. }
         | Read::AnyVoid { .. }
         | Read::Lost(_)

@@ -3,7 +3,7 @@
 use plait_model::history::{AsOf, HistoryQuery, Reach, Step, Steps};
 use plait_model::page::Page;
 use plait_model::query::{Answer, Ask, Found};
-use plait_model::{Container, OrderKey, Path, SessionId, limits};
+use plait_model::{Container, OrderKey, Path, Position, SessionId, limits};
 
 use super::page::Pager;
 use crate::as_of::PastTable;
@@ -42,8 +42,19 @@ pub fn as_of(
     }
 }
 
-/// Nothing decides the answer: it gives no file's contents, so no write follows from it.
-pub fn answer(now: Reader, container: &Container, query: &HistoryQuery, reach: &Reach) -> Result<Found> {
+pub fn answer(
+    now: Reader,
+    container: &Container,
+    query: &HistoryQuery,
+    reach: &Reach,
+    decided_by: &mut Vec<Position>,
+) -> Result<Found> {
+    let page = page(now, container, query, reach)?;
+    decided_by.extend(page.items.iter().flat_map(|path| &path.steps).map(|step| step.position));
+    Ok(Found::History(page.pack()))
+}
+
+fn page(now: Reader, container: &Container, query: &HistoryQuery, reach: &Reach) -> Result<Page<Steps>> {
     let (root, unused) = (Path::default(), &mut Vec::new());
     let reach = |name: &[u8]| reach.of_path(container, key::path_of(name));
     let (dir, after) = match query {
@@ -55,13 +66,13 @@ pub fn answer(now: Reader, container: &Container, query: &HistoryQuery, reach: &
             let walk = Walk::new(cursor, &name, now.sight, reach(&name));
             let (steps, rest) = latest(walk, (*limit as usize).min(limits::PAGE))?;
             let items = vec![Steps { path: path.clone(), steps, rest }];
-            return Ok(Found::History(Page { items, until: None }.pack()));
+            return Ok(Page { items, until: None });
         }
         HistoryQuery::Below { dir, after } => (dir, after),
         HistoryQuery::Conflicts { after } => (&root, after),
     };
     let pager = Pager::new(container.as_str(), dir, after.as_ref(), u32::MAX, now.tuning, unused);
-    let page = pager.walk(now.table, |pager, name, cursor| {
+    pager.walk(now.table, |pager, name, cursor| {
         pager.looked(&[]);
         let mut walk = Walk::new(cursor, name, now.sight, reach(name));
         let (steps, rest) = match query {
@@ -80,8 +91,7 @@ pub fn answer(now: Reader, container: &Container, query: &HistoryQuery, reach: &
             pager.push(Steps { path: key::checked_path(name)?, steps, rest }, bytes);
         }
         Ok(())
-    })?;
-    Ok(Found::History(page.pack()))
+    })
 }
 
 fn latest(mut walk: Walk, most: usize) -> Result<(Vec<Step>, Option<OrderKey>)> {

@@ -10,10 +10,12 @@ mod void;
 use std::collections::BTreeMap;
 
 use plait_model::change::Verb;
+use plait_model::cut::keep_highest;
 use plait_model::lost::{Group, Hidden, LostQuery};
+use plait_model::page::Page;
 use plait_model::query::Found;
 use plait_model::ranges::LaneRanges;
-use plait_model::{Path, limits};
+use plait_model::{Path, Position, limits};
 
 use self::copy::Writes;
 pub use self::displaced::is_listed as has_displaced;
@@ -31,17 +33,28 @@ const GROUP_BYTES: usize = 96;
 
 type Groups = BTreeMap<Group, Writes>;
 
-/// Nothing decides the answer, since whoever copies a write out must not come to wait for what that waits for.
-pub fn answer(now: Reader, container: &str, query: &LostQuery) -> Result<Found> {
+/// Only records in the view decide the answer: whoever copies a held write out must not come to wait for what that waits for.
+pub fn answer(
+    now: Reader,
+    container: &str,
+    query: &LostQuery,
+    decided_by: &mut Vec<Position>,
+) -> Result<Found> {
     let (root, unused) = (Path::default(), &mut Vec::new());
+    let unsaved_container = key::unsaved(container);
+    let mut note = |record: &Path, group| {
+        let container = if group == Group::Unsaved { &unsaved_container } else { container };
+        shown_records(now, &key::name(container, record.as_bytes()), decided_by)
+    };
+    let mut listed = |page: Page<Hidden>| {
+        page.items.iter().try_for_each(|it| note(&it.record, it.group)).map(|()| Found::Lost(page.pack()))
+    };
     Ok(match query {
-        LostQuery::Unsaved { after } => Found::Lost(unsaved::list(now, container, after.as_ref())?.pack()),
+        LostQuery::Unsaved { after } => listed(unsaved::list(now, container, after.as_ref())?)?,
         LostQuery::Hidden { after, gaps } => {
             let gaps = gaps.iter().cloned().collect();
             let pager = Pager::new(container, &root, after.as_ref(), u32::MAX, now.tuning, unused);
-            Found::Lost(
-                pager.walk(now.table, |pager, name, cursor| add(now, &gaps, pager, name, cursor))?.pack(),
-            )
+            listed(pager.walk(now.table, |pager, name, cursor| add(now, &gaps, pager, name, cursor))?)?
         }
         &LostQuery::Bytes { ref record, group, offset, len, ref gaps, pieces } => {
             let (len, name) = (len.min(limits::REPLY as u64), key::name(container, record.as_bytes()));
@@ -60,6 +73,7 @@ pub fn answer(now: Reader, container: &str, query: &LostQuery) -> Result<Found> 
                 }
             };
             file.iter_mut().for_each(|file| pieces.select(&mut file.pieces));
+            note(record, group)?;
             Found::File { file, hinted: false }
         }
         LostQuery::Authors(logs) => {
@@ -67,6 +81,18 @@ pub fn answer(now: Reader, container: &str, query: &LostQuery) -> Result<Found> 
             Found::Authors(users.collect::<Result<_>>()?)
         }
     })
+}
+
+fn shown_records(now: Reader, name: &[u8], positions: &mut Vec<Position>) -> Result<()> {
+    let mut cursor = Cursor::name(now.table, name)?;
+    while let Some((row, _)) = cursor.row() {
+        if key::is_record(row) {
+            positions.extend(Some(key::parse_record(row)?.1).filter(|&position| now.sight.has(position)));
+        }
+        cursor.advance()?;
+    }
+    keep_highest(positions);
+    Ok(())
 }
 
 /// Adds the groups of the path whose rows `cursor` is at. One look at those rules most paths out.

@@ -1,6 +1,10 @@
 //! Answers the queries of one call.
+//!
+//! Each answer that a session is shown comes from its view, and names the records that decided it. The session's later writes
+//! depend on those. Only what serves an operator or a quota names none: `Usage`, `Voided`, `ConflictCounts` and traces.
 
 mod changes;
+mod containers;
 mod growth;
 mod history;
 mod lifespan;
@@ -91,8 +95,10 @@ pub fn answer(
                 Found::EntryTimes(dirs.iter().map(entries).collect::<Result<_>>()?)
             }
             Query::Voided => Found::Voided([voids::list(now)?, lost::latest_unsaved(now)?].concat()),
-            Query::Lost(query) => lost::answer(now, container, query)?,
-            Query::History(query, reach) => history::answer(now, &ask.container, query, reach)?,
+            Query::Lost(query) => lost::answer(now, container, query, &mut decided_by)?,
+            Query::History(query, reach) => {
+                history::answer(now, &ask.container, query, reach, &mut decided_by)?
+            }
             Query::ConflictCounts(reach) => Found::ConflictCounts(contested.count(now, reach)?),
             Query::AsOf(as_of, query) => {
                 let ask = Ask { container: ask.container.clone(), query: Query::clone(query) };
@@ -122,7 +128,9 @@ pub fn answer(
                 Found::Size(size::size_after(now, &name, *key, &mut decided_by)?)
             }
             Query::Search(search) => Found::Searched(search::page(now, container, search, &mut decided_by)?),
-            Query::Containers => Found::Containers(search::containers(now.table)?),
+            &Query::Containers { only_shown } => {
+                Found::Containers(containers::list(now, only_shown, &mut decided_by)?)
+            }
             Query::Lifespans { path, below, since } => {
                 let cursor = if *below {
                     let prefix = key::below(container, path.as_bytes());
@@ -132,10 +140,8 @@ pub fn answer(
                 };
                 Found::Lifespans(lifespan::lifespans(now, cursor, *since, &mut decided_by)?)
             }
-            Query::Written => {
-                let prefix = key::below(container, b"");
-                Found::Written(Cursor::range(now.table, &prefix, key::past(&prefix))?.row().is_some())
-            }
+            Query::Written => Found::Written(containers::has_trace(now, container)?),
+            Query::Exists => Found::Exists(containers::evidence(now, container, &mut decided_by)?),
             Query::Growth { path, from, prepared_floor } => {
                 let name = key::name(container, path.as_bytes());
                 Found::Growth(growth::growth(

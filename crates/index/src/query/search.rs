@@ -1,10 +1,10 @@
-//! Searches and sums, and the list of containers.
+//! Searches and sums.
 
 use plait_model::access::Usage;
 use plait_model::cut::keep_highest;
 use plait_model::query::{Detail, File, Stat};
 use plait_model::search::{Goal, Search, Searched};
-use plait_model::{Container, LaneId, LogId, Path, Position};
+use plait_model::{LaneId, LogId, Path, Position};
 
 use super::list;
 use super::page::Pager;
@@ -12,7 +12,7 @@ use crate::error::Result;
 use crate::history::Reader;
 use crate::key;
 use crate::steps::Walk;
-use crate::table::{Cursor, END, Table};
+use crate::table::Cursor;
 
 /// An answer has what so many pages of a listing give, unless one has a match. Other reads then get their turn.
 const PAGES: usize = 8;
@@ -66,15 +66,4 @@ fn last_log(now: Reader, container: &str, stat: &Stat) -> Result<Option<(LaneId,
     key::push_order(&mut from, stat.last.unwrap_or_default());
     let last = Walk::new(&mut Cursor::name_from(now.table, &name, &from)?, &name, now.sight, 0).next()?;
     Ok(last.map(|it| (it.step.position.lane, it.step.position.log)))
-}
-
-/// It jumps from one container's rows to the next.
-pub fn containers(table: &dyn Table) -> Result<Vec<Container>> {
-    // Reserved containers, and rows that are no records, sort before the digits.
-    let (mut cursor, mut all) = (Cursor::range(table, b"0", END.into())?, Vec::new());
-    while let Some((row, _)) = cursor.row() {
-        all.extend(key::checked_container(row));
-        cursor.seek(&[key::container_of(row), &[1]].concat())?;
-    }
-    Ok(all)
 }

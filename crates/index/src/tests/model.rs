@@ -7,7 +7,8 @@ use std::sync::Arc;
 use plait_model::byte_mask::ByteMask;
 use plait_model::change::Amendment;
 use plait_model::cut::EVERY_LOG;
-use plait_model::query::{Detail, Event, Share, Stat};
+use plait_model::history::HistoryQuery;
+use plait_model::query::{Detail, Event, Found, Query, Share, Stat};
 use plait_model::topology::Lost;
 use plait_model::{Attrs, Change, Cut, Kind, LaneCut, LaneId, Moved, OrderKey, Piece, Position, View};
 use proptest::prelude::*;
@@ -256,6 +257,8 @@ impl World {
             check.entry_time(dir);
             check.changes(dir, share, limit);
         }
+        check.container();
+        check.history();
     }
 }
 
@@ -314,6 +317,37 @@ impl Check<'_> {
             if pieces.len() < rig::tiny().answer_pieces {
                 break assert_eq!(got, wanted);
             }
+        }
+    }
+
+    /// The same question, for a reader that has only what decided the answer.
+    fn ask_with_only(&self, decided_by: Vec<Position>, query: Query) -> Found {
+        let view = View { cut: Default::default(), ahead: decided_by };
+        Asker { view, since: None, ..self.asker }.ask(query).found
+    }
+
+    fn container(&self) {
+        let exists = self.world.visible(&self.asker.view).next().is_some();
+        let says_so = |found: Found| match found {
+            Found::Containers(all) => all.iter().any(|it| it.as_str() == CONTAINER),
+            found => matches!(found, Found::Exists(Some(_))),
+        };
+        for query in [Query::Exists, Query::Containers { only_shown: true }] {
+            let answer = self.asker.ask(query.clone());
+            assert_eq!(says_so(answer.found), exists);
+            assert_eq!(says_so(self.ask_with_only(answer.decided_by, query)), exists);
+        }
+    }
+
+    fn history(&self) {
+        let last = OrderKey { time: u64::MAX, session: u64::MAX };
+        for path in self.new.keys() {
+            let changes = HistoryQuery::Changes { path: rig::path(path), last, limit: u32::MAX };
+            let answer = self.asker.ask(Query::History(changes, Default::default()));
+            let Found::History(page) = answer.found else { panic!("{answer:?}") };
+            let named = View { cut: Default::default(), ahead: answer.decided_by };
+            let steps = plait_model::page::Pages(vec![page]).merge().unwrap().items.remove(0).steps;
+            assert!(steps.iter().all(|step| named.contains(step.position)));
         }
     }
 

@@ -230,6 +230,8 @@ pub enum Read {
     },
     /// Whether the site has any record of the container, even of a file that is gone.
     Written,
+    /// Like `Written`, but only the records in the view count.
+    Exists,
     /// When the entries of each directory last changed.
     EntryTimes(Vec<Path>),
     /// The files that lost writes lately, in all containers that the credentials can read.
@@ -268,7 +270,9 @@ pub enum Read {
     /// For all containers that the credentials can read.
     ConflictCounts,
     /// Those that the credentials can read.
-    Containers,
+    Containers {
+        only_shown: bool,
+    },
     /// If the index is split some other way, the answer is [`Value::Shards`].
     Search(ShardId, Box<Search>),
 }

@@ -184,7 +184,7 @@ impl Command {
             ensure!(
                 !try_join_all(was_written).await?.contains(&true),
                 "{container} has been written, if only by an unfinished upload, so every site has its data. To move \
-                 that, place a new container, copy with `plait cp -r plait://{container}/ plait://NEW/`, and delete the old files"
+                 that, place a new container, copy with `plait cp -r --flush plait://{container}/ plait://NEW/`, and delete the old files"
             );
         }
         Ok(())

@@ -14,7 +14,7 @@ use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::history::Reach;
 use plait_model::lost::LostQuery;
 use plait_model::page::Pages;
-use plait_model::query::{Answer, Ask, Detail, File, Found, Growth, Query, Stat};
+use plait_model::query::{Answer, Ask, Detail, Evidence, File, Found, Growth, Query, Stat};
 use plait_model::search::Goal;
 use plait_model::snapshot::Snapshot;
 use plait_model::{Block, Container, Cut, CutName, Path, Piece, Position, ShardId, limits, path};
@@ -304,7 +304,7 @@ impl Reading {
             &Read::SizeAfter { ref path, key } => {
                 vec![self.owner(path, Query::SizeAfter { path: path.clone(), key })]
             }
-            Read::Containers => self.everyone(Query::Containers).collect(),
+            &Read::Containers { only_shown } => self.everyone(Query::Containers { only_shown }).collect(),
             Read::Search(shard, search) => {
                 self.everyone(Query::Search(search.clone())).filter(|(it, _)| it == shard).collect()
             }
@@ -312,6 +312,7 @@ impl Reading {
                 let query = Query::Lifespans { path: path.clone(), below, since };
                 if below { self.everyone(query).collect() } else { vec![self.owner(path, query)] }
             }
+            Read::Exists => self.everyone(Query::Exists).collect(),
             Read::Written => self.everyone(Query::Written).collect(),
         };
         self.ask(asks)
@@ -369,7 +370,7 @@ impl Reading {
                     _ => Value::Nothing,
                 }
             }
-            Read::Containers => {
+            Read::Containers { .. } => {
                 let names = |found| if let Some(Found::Containers(it)) = found { it } else { Vec::new() };
                 Value::Containers(found.flat_map(names).collect())
             }
@@ -378,6 +379,13 @@ impl Reading {
                 _ => Value::Shards(self.shards),
             },
             Read::Lifespan { since, .. } => Value::Lifespan(merge::lifespan(*since, found.flatten())),
+            Read::Exists => {
+                // One cause is enough.
+                let best =
+                    found.filter_map(|it| if let Some(Found::Exists(it)) = it { it } else { None }).min();
+                self.decided_by = Vec::from_iter(best.and_then(Evidence::cause));
+                Value::Written(best.is_some())
+            }
             Read::Written => Value::Written(found.flatten().any(|found| found == Found::Written(true))),
             Read::Changes { .. } => {
                 let page = |found| if let Some(Found::Changes(page)) = found { Some(page) } else { None };
