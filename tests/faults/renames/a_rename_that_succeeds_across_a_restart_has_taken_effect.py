@@ -1,4 +1,3 @@
-# xfail sometimes
 """Threads share a session. Some rename files of their own, and others put files of 250 KB. The site's nodes
 are killed and started again, a few times. Each rename that succeeds must have moved its file. In the control
 the puts are small."""

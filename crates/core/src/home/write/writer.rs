@@ -26,6 +26,9 @@ const SMALL_RATE: (f64, f64) = (1.5, (32 << 20) as f64);
 const EAGER_STREAK: u32 = 4;
 const PROMPT: Duration = ms(2);
 
+/// An operation, or only its number and why it is refused.
+pub type Judged = Result<Op, (Seq, Refusal)>;
+
 pub struct Writer {
     pub log: Log,
     /// What its earlier nodes had shown it, until its first write.
@@ -44,7 +47,7 @@ pub struct Writer {
     /// How many operations in a row came right after the acknowledgement of the one before.
     prompt_streak: u32,
     /// Operations that wait for the log's last acknowledgement, to start a new log in the other lane.
-    pub moving: Vec<Op>,
+    pub moving: Vec<Judged>,
     /// It has written while the index was behind, and the index still is.
     pub held_back: bool,
     /// Since a refusal, until the session resumes.
@@ -53,8 +56,6 @@ pub struct Writer {
     pub is_dismissed: bool,
     /// A refusal waits for the acknowledgements before it, so that the session knows what is settled.
     pub refusal: Option<Reply>,
-    /// An operation that the guard does not let through, and its refusal.
-    pub barred: Option<(Seq, Refusal)>,
 }
 
 impl Writer {
@@ -78,7 +79,6 @@ impl Writer {
             discarding: false,
             is_dismissed: false,
             refusal: None,
-            barred: None,
         }
     }
 
@@ -121,7 +121,7 @@ impl Writer {
     }
 
     /// The operations that waited for the move. The allowance starts again as it was when they began to wait.
-    pub fn take_moving(&mut self, now: Now) -> Vec<Op> {
+    pub fn take_moving(&mut self, now: Now) -> Vec<Judged> {
         if !self.moving.is_empty() {
             (self.allowance, self.metered) = (if self.bulk { BURST } else { -1.0 }, now);
         }

@@ -16,7 +16,7 @@ use super::borrowing;
 use super::clearings::{self, Clearings};
 use super::share::{self, Share};
 use super::uploads::Uploads;
-use super::writer::Writer;
+use super::writer::{Judged, Writer};
 use crate::floor::Borrowers;
 use crate::home::clock::RECENT;
 use crate::lane::author::{Ack, Author, Log};
@@ -158,59 +158,60 @@ impl Writes {
 
     pub fn resume(&mut self, conn: ConnId) {
         if let Some(writer) = self.writers.get_mut(&conn) {
-            (writer.discarding, writer.barred) = (false, None);
+            writer.discarding = false;
         }
     }
 
     pub fn refuse(&mut self, cx: &mut Context, conn: ConnId, op: Op, refusal: Refusal) {
-        if let Some(writer) = self.writers.get_mut(&conn) {
-            writer.barred = Some((op.seq, refusal));
-            // Nothing of it is kept, so it cannot be stored whatever its number.
-            self.write(cx, conn, Op { seq: op.seq, ..Op::default() });
-        }
+        self.take(cx, conn, Err((op.seq, refusal)));
     }
 
-    pub fn write(&mut self, cx: &mut Context, conn: ConnId, mut op: Op) {
-        let (own_lanes, seq, has_waited) = (self.lanes(), op.seq, self.has_waited(cx.now()));
-        let is_fresh = |claim: &Claim| self.uploads.are_fresh(claim, &own_lanes);
+    pub fn write(&mut self, cx: &mut Context, conn: ConnId, op: Op) {
+        self.take(cx, conn, Ok(op));
+    }
+
+    fn take(&mut self, cx: &mut Context, conn: ConnId, judged: Judged) {
         let is_open = |writer: &&mut Writer| !writer.discarding && !writer.is_dismissed;
         let Some(writer) = self.writers.get_mut(&conn).filter(is_open) else { return };
-        if !writer.moving.is_empty() || writer.wants_bulk(cx.now(), &op, self.share) != writer.bulk {
+        if !writer.moving.is_empty()
+            || judged.as_ref().is_ok_and(|op| writer.wants_bulk(cx.now(), op, self.share) != writer.bulk)
+        {
             if !writer.is_settled() {
-                return writer.moving.push(op);
+                return writer.moving.push(judged);
             }
             writer.change_lane(self.authors[usize::from(!writer.bulk)].new_log());
         }
+        let store = |op @ Op { seq, .. }| self.store(cx, conn, op).map_err(|refusal| (seq, refusal));
+        if let Err((seq, Refusal { error, elsewhere })) = judged.and_then(store) {
+            let elsewhere =
+                elsewhere && !(self.has_waited(cx.now()) && matches!(error, Error::Unavailable(_)));
+            let writer = self.writers.get_mut(&conn).expect("it is open");
+            (writer.discarding, writer.refusal) = (true, Some(Reply::Refused { seq, error, elsewhere }));
+            self.settle(cx, conn);
+        }
+    }
+
+    fn store(&mut self, cx: &mut Context, conn: ConnId, mut op: Op) -> Result<(), Refusal> {
+        let (own_lanes, seq) = (self.lanes(), op.seq);
+        let is_fresh = |claim: &Claim| self.uploads.are_fresh(claim, &own_lanes);
+        let writer = self.writers.get_mut(&conn).expect("it is open");
         let which = usize::from(writer.bulk);
         let (author, borrowers) = (&mut self.authors[which], &mut self.borrowers[which]);
         let is_modest = !writer.bulk && writer.usage.rate(cx.now()) < self.modest_rate;
         writer.held_back = !is_modest && cx.pressure().holds_back(cx.now(), author.lane);
         self.holding_back |= writer.held_back;
         writer.note_arrival(cx.now());
-        let barred = writer.barred.take_if(|(barred, _)| *barred == seq);
-        if barred.is_none() {
-            bear_witness(cx, author, &writer.log, op.time, std::mem::take(&mut writer.shown));
-        }
+        bear_witness(cx, author, &writer.log, op.time, std::mem::take(&mut writer.shown));
         let cleared = clearings::truncations_in(&writer.log, &op);
         let put_at = op.as_short_put().map(|_| op.time);
-        let appended = barred
-            .map_or(Ok(()), |(_, refusal)| Err(refusal))
-            .and_then(|()| writer.puts.fill(&mut op))
-            .and_then(|()| check_room(cx, self.full_since, &writer.log, &op))
-            .and_then(|()| writer.delete_budget.admit(cx, &op, writer.log.mid_change))
-            .and_then(|()| append(cx, is_fresh, author, borrowers, &mut writer.log, op));
-        match appended {
-            Ok(block) => {
-                writer.appended = seq;
-                put_at.zip(block).into_iter().for_each(|(time, piece)| writer.puts.note(seq, time, piece));
-                cleared.into_iter().for_each(|it| self.clearings.note(author, &writer.log, it));
-            }
-            Err(Refusal { error, elsewhere }) => {
-                let elsewhere = elsewhere && !(has_waited && matches!(error, Error::Unavailable(_)));
-                (writer.discarding, writer.refusal) = (true, Some(Reply::Refused { seq, error, elsewhere }));
-                self.settle(cx, conn);
-            }
-        }
+        writer.puts.fill(&mut op)?;
+        check_room(cx, self.full_since, &writer.log, &op)?;
+        writer.delete_budget.admit(cx, &op, writer.log.mid_change)?;
+        let block = append(cx, is_fresh, author, borrowers, &mut writer.log, op)?;
+        writer.appended = seq;
+        put_at.zip(block).into_iter().for_each(|(time, piece)| writer.puts.note(seq, time, piece));
+        cleared.into_iter().for_each(|it| self.clearings.note(author, &writer.log, it));
+        Ok(())
     }
 
     /// Does what waited for all of a log's operations to be acknowledged.
@@ -219,8 +220,8 @@ impl Writes {
         if let Some(refusal) = writer.refusal.take() {
             cx.reply(conn, refusal);
         }
-        for op in writer.take_moving(cx.now()) {
-            self.write(cx, conn, op);
+        for judged in writer.take_moving(cx.now()) {
+            self.take(cx, conn, judged);
         }
     }
 
