@@ -26,16 +26,15 @@ pub fn evidence(now: Reader, container: &str, decided_by: &mut Vec<Position>) ->
         while let Some((row, _)) = cursor.row().filter(|_| found.len() < CANDIDATES) {
             if key::is_record(row)
                 && let (order, position) = key::parse_record(row)?
-                && now.sight.view.contains(position)
+                && now.sight.has(position)
             {
-                let (is_lost, is_bulk) = (!now.sight.has(position), position.lane.is_bulk());
-                found.push(Evidence { is_lost, is_bulk, time: order.time, position });
+                found.push(Evidence { is_bulk: position.lane.is_bulk(), time: order.time, position });
             }
             cursor.advance()?;
         }
     }
     let best = found.into_iter().min();
-    decided_by.extend(best.and_then(Evidence::cause));
+    decided_by.extend(best.map(|it| it.position));
     Ok(best)
 }
 

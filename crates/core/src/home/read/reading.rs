@@ -14,7 +14,7 @@ use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::history::Reach;
 use plait_model::lost::LostQuery;
 use plait_model::page::Pages;
-use plait_model::query::{Answer, Ask, Detail, Evidence, File, Found, Growth, Query, Stat};
+use plait_model::query::{Answer, Ask, Detail, File, Found, Growth, Query, Stat};
 use plait_model::search::Goal;
 use plait_model::snapshot::Snapshot;
 use plait_model::{Block, Container, Cut, CutName, Path, Piece, Position, ShardId, limits, path};
@@ -383,7 +383,7 @@ impl Reading {
                 // One cause is enough.
                 let best =
                     found.filter_map(|it| if let Some(Found::Exists(it)) = it { it } else { None }).min();
-                self.decided_by = Vec::from_iter(best.and_then(Evidence::cause));
+                self.decided_by = Vec::from_iter(best.map(|it| it.position));
                 Value::Written(best.is_some())
             }
             Read::Written => Value::Written(found.flatten().any(|found| found == Found::Written(true))),
