@@ -86,7 +86,8 @@ def test_when_the_data_never_comes_an_early_session_fails_explicitly(behind):
         early.flush(1)
     with pytest.raises(plait.UnavailableError, match="stay hidden"):
         early.close()
-    assert paths(cluster.connect("brisk").list(recursive=True)) == []
+    with pytest.raises(plait.NotFoundError, match="nothing has been written"):
+        cluster.connect("brisk").list(recursive=True)
     eventually(lambda: cluster.status("brisk")["missing"], "the status to list what is missing")
 
 
