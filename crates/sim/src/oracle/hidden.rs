@@ -184,13 +184,14 @@ impl Oracle {
             writes.iter().find(|&&(key, op, _)| key == put && self.history.ops[op].borrowed.is_some());
         rename.is_some_and(|&(_, rename, _)| {
             let past = self.history.causal_past([rename]);
+            // Another thread of its session may have read the file after the rename had looked.
+            let is_seen = |op| past.contains(&op) && self.history.ops[rename].planned_at.has(op);
             let is_undone = |op: OpId| {
                 self.history.ops[op].is_lost()
                     || self.files.lost_moved_data.contains_key(&(op, entry.path.clone()))
             };
             let mut since = writes.iter().filter(|(key, ..)| key.time >= entry.time && *key < put);
-            since
-                .any(|&(key, op, _)| if key.time == entry.time { !past.contains(&op) } else { is_undone(op) })
+            since.any(|&(key, op, _)| if key.time == entry.time { !is_seen(op) } else { is_undone(op) })
         })
     }
 

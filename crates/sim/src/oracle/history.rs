@@ -95,6 +95,8 @@ pub struct Op {
     pub attempts: Vec<Attempt>,
     /// For a rename that read no layout, the put that it moves.
     pub own_put: Option<OpId>,
+    /// For a rename or a copy, what the view showed that it went by.
+    pub planned_at: OpSet,
     /// A node refused it or one before it, so the session may have dropped it.
     pub refused: bool,
     /// It was refused, and no disk had an earlier attempt when its session went on.

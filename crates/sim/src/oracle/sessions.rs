@@ -214,7 +214,7 @@ impl Oracle {
         }
         let (session, id) = (&mut self.sessions[number], self.history.ops.len());
         let key = OrderKey { time: op.time, session: session.id };
-        let (mut borrowed, mut own_put) = (None, None);
+        let (mut borrowed, mut own_put, mut planned_at) = (None, None, OpSet::default());
         if op.snapshot {
             self.snapshot_sent(op, id);
         } else if let [wire::Edit { path, change: Change::Dismiss(_) }] = &op.edits[..] {
@@ -239,6 +239,7 @@ impl Oracle {
             require!(!near.any(is_left), "own writes: the rename {key:?} read too early");
             drop(near);
             self.files.relocate(&relocation, &view, key, id);
+            planned_at = view;
         }
         let session = &mut self.sessions[number];
         let causes = std::mem::replace(&mut session.causes, vec![id]);
@@ -259,6 +260,7 @@ impl Oracle {
             leans,
             borrowed,
             own_put,
+            planned_at,
             refused: false,
             has_vanished: false,
             void: false,
