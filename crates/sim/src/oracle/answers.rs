@@ -55,6 +55,7 @@ impl Oracle {
             let session = &mut self.sessions[number];
             session.viewed.extend(shown.iter());
             session.restored_at.take_if(|at| self.freshness.terms[&mark.term] > *at);
+            session.has_lost_its_past &= session.restored_at.is_some();
         }
         let seen = self.check_value(&read, reached, &response.value, &shown);
         let session = &mut self.sessions[number];

@@ -301,6 +301,9 @@ impl Oracle {
         let former = self.disks.present.remove(&node).unwrap_or_default();
         self.disks.present.extend(other.map(|other| (node, other)));
         self.disks.former.push((node, former, self.now));
+        for session in 0..self.sessions.len() {
+            self.sessions[session].has_lost_its_past = self.follows_a_loss(session);
+        }
         self.disks.damaged = Some(self.now);
         self.review_confirmed();
     }

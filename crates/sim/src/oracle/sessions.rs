@@ -36,6 +36,8 @@ pub struct Session {
     pub early_cut: EarlyCut,
     /// When its site last could not know its own past, under it or an ancestor, unless it has had a view since.
     pub restored_at: Option<Now>,
+    /// A fault has left its site without a second copy of something in its past, and it has had no view since.
+    pub has_lost_its_past: bool,
     /// Its last operation, and what it has seen since.
     pub causes: Vec<OpId>,
     /// What was published when it opened.
@@ -100,6 +102,7 @@ impl Oracle {
             early: false,
             early_cut: parent.map(|parent| self.sessions[parent].early_cut.clone()).unwrap_or_default(),
             restored_at: parent.and_then(|parent| self.sessions[parent].restored_at),
+            has_lost_its_past: parent.is_some_and(|parent| self.sessions[parent].has_lost_its_past),
             causes,
             fresh,
             above: 0,
@@ -150,14 +153,15 @@ impl Oracle {
         let session @ Session { site, own, viewed, .. } = &self.sessions[session];
         let attempts = own.iter().chain(viewed.iter()).flat_map(|op| &self.history.ops[op].attempts);
         let since = self.now.saturating_sub(LATELY);
-        attempts
-            .map(|it| it.last)
-            .chain(session.last_chunk())
-            .filter(|at| at.lane.author().site == *site)
-            .any(|at| {
-                let last = at.end - 1..at.end;
-                self.disks.holders_since(at.lane, &last, since).filter(|it| it.site == *site).count() < 2
-            })
+        session.has_lost_its_past
+            || attempts
+                .map(|it| it.last)
+                .chain(session.last_chunk())
+                .filter(|at| at.lane.author().site == *site)
+                .any(|at| {
+                    let last = at.end - 1..at.end;
+                    self.disks.holders_since(at.lane, &last, since).filter(|it| it.site == *site).count() < 2
+                })
     }
 
     pub fn opened(&mut self, session: SessionNumber) {
