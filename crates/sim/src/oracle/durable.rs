@@ -417,10 +417,14 @@ impl Oracle {
         self.disks.damaged.is_some() && self.sites.iter().any(has_lost)
     }
 
-    /// The same, or of what only a snapshot shows.
+    /// The same, or of what only a snapshot or one attempt of a resent write names.
     pub fn has_lost_data(&self) -> bool {
         self.has_lost_current_data()
-            || (self.disks.damaged.is_some() && self.sites.iter().any(|&it| self.has_a_bare_snapshot(it)))
+            || (self.disks.damaged.is_some()
+                && self
+                    .sites
+                    .iter()
+                    .any(|&it| self.has_a_bare_snapshot(it) || self.needs_a_destroyed_site(it)))
     }
 
     /// Whether the site must keep bytes that no disk has, and that a destroyed site had.
