@@ -165,6 +165,8 @@ impl Cutter {
         // What follows a declaration sorts after it, also if its time is another site's. No typo uses up the clock.
         let declared = cx.topology().lost.iter().map(|lost| lost.time).max().unwrap_or(0);
         cut.time = cut.time.max(declared.min(cx.wall().saturating_add(MOST_AHEAD)));
+        // The floor may have passed writes that are lost since. A rename that was stamped below it would pass for late.
+        cut.time = cut.time.max(prepared_floor.time);
         self.late.note_taken(cx, &mut self.checks, &cut);
         self.base = Arc::new(cut);
         self.sightings.note(cx, &base, &offers, &self.base);

@@ -194,3 +194,25 @@ fn a_site_that_was_wrongly_vouched_for_gives_no_more_views_once_it_hears_the_pre
         });
     }
 }
+
+#[test]
+fn new_writes_sort_above_a_floor_whose_own_writes_are_lost() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, HOME, "first", "").await;
+        sim.sleep(SOON).await;
+        let disks = back_up(sim, 0);
+        set_clocks(sim, 1, 3);
+        sim.sleep(SOON).await;
+        publish(sim, node(1, 0), "ahead", "").await;
+        sim.sleep(AGES).await;
+        let floor = sim.world().node(HOME).unwrap().retained().floor.time;
+        stop_shipping(sim, |_| true);
+        restore(sim, disks);
+        sim.sleep(SOON).await;
+        sim.world().destroy_site(SiteId(1));
+        sim.settle().await;
+        let queued = open(sim, HOME).await.start("new", append("")).await.unwrap();
+        assert!(queued.key().time > floor, "a rename with this stamp would pass for late");
+        queued.acknowledged().await.unwrap();
+    });
+}
