@@ -22,6 +22,8 @@ use crate::state::pace::Every;
 const UNREACHABLE_AFTER: Duration = ms(2000);
 /// A cutter that has been silent this long is sought through any node of its site.
 const SEEK_AFTER: Duration = ms(500);
+/// A digest is old news once the one that it answers was sent this long ago. A partition can hold either up.
+const FRESH_FOR: Duration = ms(4000);
 const MOST_UNCOVERED: usize = 64;
 /// A digest joins the ranges that a lane lacks when they are more.
 const MOST_LACKS: usize = 16;
@@ -30,6 +32,10 @@ const MOST_LACKS: usize = 16;
 pub struct OtherSite {
     cutter: Option<NodeId>,
     pub heard: Option<Now>,
+    /// The term of its last digest, and when it sent that.
+    sent: Option<(u64, Now)>,
+    /// When this cutter sent the last digest that it is known to have had.
+    answered: Option<Now>,
     /// Whether that cutter has a majority, and its precedence.
     rank: (bool, Precedence),
     /// It said that it does not hear this cutter.
@@ -72,6 +78,10 @@ impl OtherSite {
     /// Which of the uncovered cuts is the last that takes no lane beyond its `limit`.
     pub fn newest_within(&self, limit: impl Fn(LaneId) -> Offset) -> Option<usize> {
         self.uncovered.iter().rposition(|(_, cut)| cut.is_within(&limit))
+    }
+
+    pub fn is_fresh(&self, now: Now) -> bool {
+        self.answered.is_some_and(|sent| now < sent + FRESH_FOR)
     }
 
     /// By a cutter that has run `since` then.
@@ -163,6 +173,8 @@ impl Sites {
         (other.complete, other.topology) = (digest.complete, digest.topology.max(other.topology));
         (other.has_forgotten, other.reminder) = (!descends(&digest.cut, &other.covered), digest.forgotten);
         other.is_deaf = !digest.hears;
+        other.sent = Some((digest.term, digest.sent));
+        other.answered = digest.answers.filter(|&(ours, _)| ours == term).map(|(_, sent)| sent);
         other.acknowledged = if digest.received.0 == term { digest.received.1 } else { 0 };
         let step = if other.received.0 == digest.term { other.received.1 } else { 0 };
         if (digest.news.since..digest.news.upto).contains(&step) {
@@ -267,6 +279,8 @@ impl Sites {
                 received: other.received,
                 roll_call: other.roll_call,
                 hears,
+                sent: cx.now(),
+                answers: other.sent,
                 topology: cx.topology_stamp(),
             };
             cx.send_abroad(to, contacts.get(&site.id).copied(), CutterCall::Digest(Box::new(digest)));

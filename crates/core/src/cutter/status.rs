@@ -168,7 +168,10 @@ pub fn describe(
         caught_up: publishing
             && held_back.is_empty()
             && links.iter().all(level)
-            && sites.others.values().all(|other| other.complete && other.cut.covers(cut))
+            && sites
+                .others
+                .values()
+                .all(|other| other.complete && other.cut.covers(cut) && other.is_fresh(cx.now()))
             && is_complete(cx, roster, cut)
             && missing.is_empty()
             && copy_map::lacks(cx, roster, cut).is_empty()

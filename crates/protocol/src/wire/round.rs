@@ -448,6 +448,10 @@ pub struct Digest {
     pub roll_call: RollCall,
     /// The receiver's digests reach it.
     pub hears: bool,
+    /// By its sender's own clock.
+    pub sent: Duration,
+    /// The term and that time of the last digest that came the other way.
+    pub answers: Option<(u64, Duration)>,
     pub topology: TopologyStamp,
 }
 
@@ -461,7 +465,7 @@ pub struct RollCall {
 /// Lets a node tell a poll that is new from one that was long on its way. The times are the cutter's own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Echo {
-    pub sent: Now,
+    pub sent: Duration,
     /// The cutter has each node's answer to a poll from this time on, but for those that are unheard or `behind`.
     pub since: Now,
     pub behind: Vec<NodeId>,

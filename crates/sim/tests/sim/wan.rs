@@ -323,3 +323,25 @@ fn traffic_does_not_grow_with_past_restarts() {
     let (few, many) = (traffic_after(3), traffic_after(300));
     assert!(many < 2 * few, "{many} bytes against {few}");
 }
+
+#[test]
+fn a_digest_that_a_partition_has_held_up_makes_no_site_caught_up() {
+    case(&[THREE, THREE], async |sim| {
+        let (digests, client) = (Rc::new(RefCell::new(Vec::new())), open(sim, node(0, 0)).await);
+        assert!(client.status().await.unwrap().caught_up);
+        let held_up = digests.clone();
+        sim.world().lose(move |from, to, message| {
+            if (from.site, to.site) == (SiteId(1), SiteId(0)) && matches!(message, Message::CutterCall { .. })
+            {
+                held_up.borrow_mut().push((from, to, message.clone()));
+            }
+            from.site != to.site
+        });
+        sim.sleep(ms(300)).await;
+        let old = digests.take();
+        super::publish(sim, node(1, 0), "f", "new").await;
+        sim.sleep(ms(8000)).await;
+        old.into_iter().for_each(|(from, to, digest)| sim.world().deliver_late(from, to, digest));
+        assert!(!client.status().await.unwrap().caught_up);
+    });
+}
