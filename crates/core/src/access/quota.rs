@@ -65,6 +65,8 @@ struct Account {
     /// Takes its place at a site that waits.
     stored: Option<Usage>,
     slow: bool,
+    /// Since when writes have waited for a count at a site that waits. A read moves their session on every second there.
+    awaited_since: Option<Now>,
     /// The highest ticket that a count has answered, and when one last did.
     answered: (u64, Now),
     /// The highest ticket drawn, the highest sent, and when.
@@ -180,6 +182,8 @@ impl Accounts {
         // The rest of a change that has begun cannot be left out.
         if (charge.usage.bytes > 0 || charge.may_create) && (!spender.mid_change || op.payload.is_some()) {
             let since = spender.waiting_since.unwrap_or(cx.now());
+            account.awaited_since = voter.site_is_waiting(cx).then(|| account.awaited_since.unwrap_or(since));
+            let since = account.awaited_since.unwrap_or(since);
             // A site that waits answers no ticket.
             let is_final = voter.site_is_waiting(cx) && account.stored.or(account.counted).is_some();
             let is_cut_off = voter.is_stale(cx) && !voter.site_is_waiting(cx);

@@ -475,3 +475,17 @@ fn a_write_that_never_shows_uses_none_of_the_quota() {
         open(sim, node(0, 0)).await.put("g", "just fits!").await.unwrap();
     });
 }
+
+#[test]
+fn a_write_that_gets_no_count_is_acknowledged_while_a_read_moves_its_session_on() {
+    case(&[THREE, THREE], async |sim| {
+        assert!(sim.amend(node(0, 0), &quota()).await);
+        sim.sleep(SOON).await;
+        sim.world().lose(|_, _, message| matches!(message, Message::Query { .. }));
+        restart_apart(sim).await;
+        let client = open(sim, node(0, 0)).await;
+        let (read, written) = join(client.get("f"), client.put("g", "1")).await;
+        assert!(read.is_err());
+        written.unwrap();
+    });
+}
