@@ -180,11 +180,11 @@ impl Ends {
         self.emptyings_by(&self.ends, born, write)
     }
 
-    /// One of those, as things are or as they were before any later rename. A rename that missed a truncation makes that
+    /// Those, as things are or as they were before any later rename. A rename that missed a truncation makes that
     /// void, but brings the write back into no file that another has taken.
-    pub fn emptying_at_any_time(&self, born: OrderKey, write: OrderKey) -> Option<&End> {
+    pub fn emptyings_at_any_time(&self, born: OrderKey, write: OrderKey) -> impl Iterator<Item = &End> {
         let earlier = &self.ends[self.ends.partition_point(|end| end.key >= write)..];
-        self.emptyings(born, write).chain(self.emptyings_by(earlier, born, write)).next()
+        self.emptyings(born, write).chain(self.emptyings_by(earlier, born, write))
     }
 
     fn emptyings_by<'a>(

@@ -126,9 +126,9 @@ impl<'a> VoidWrites<'a> {
         let reset = resets.get(resets.partition_point(|&key| key >= write)).filter(|&&key| key > born);
         let absent = Absent::declared(self.sight.lost);
         // A rename may have seen this, and not the put that makes the write void as well.
-        let emptying = ends.emptying_at_any_time(born, write).filter(|_| record.change.has_offset());
-        let emptying = emptying.map(|end| end.key);
-        let cause = if emptying.is_some() {
+        let emptyings = record.change.has_offset().then(|| ends.emptyings_at_any_time(born, write));
+        let emptyings: Vec<_> = emptyings.into_iter().flatten().map(|end| end.key).collect();
+        let cause = if !emptyings.is_empty() {
             born
         } else if let Some(&reset) = reset {
             reset
@@ -148,8 +148,8 @@ impl<'a> VoidWrites<'a> {
             write
         };
         let carries = |rename: &Rename| {
-            rename.carries(born, emptying.is_some(), write)
-                && !emptying.is_some_and(|end| rename.has_seen(end))
+            rename.carries(born, !emptyings.is_empty(), write)
+                && !emptyings.iter().any(|&end| rename.has_seen(end))
         };
         Ok((!self.renames()?.iter().any(carries)).then_some(cause))
     }

@@ -60,7 +60,7 @@ impl<'a> Notes<'a> {
             && let ends = self.ends(name, born)?
             && ends.has(cause, truncation)
             && ends.emptyings(born, write).next().is_none()
-            && !(is_taken && ends.emptying_at_any_time(born, write).is_some())
+            && !(is_taken && ends.emptyings_at_any_time(born, write).next().is_some())
         {
             return Ok(false);
         }
@@ -101,7 +101,7 @@ impl<'a> Notes<'a> {
         }
         let stays_void = is_rewrite
             && self.is_taken(name, born, write)?
-            && self.sound[name].emptying_at_any_time(born, write).is_some();
+            && self.sound[name].emptyings_at_any_time(born, write).next().is_some();
         Ok((self.sound[name].causes(born, is_rewrite, write).next().is_none() && !stays_void)
             || !record::has_beginning(table, name, write, Absent::declared(&[]), |_| true)?.0)
     }

@@ -187,3 +187,31 @@ fn a_dismissal_by_id_spares_the_writes_since_the_listing() {
         lists_only(sim, HOME, "log", b"unseen").await;
     });
 }
+
+#[test]
+fn a_write_that_two_rewrites_made_void_is_kept_if_a_rename_has_seen_only_one() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let rewrite = async |client: &Client| {
+            let queued = client.start("f", Effect::Rewrite).await.unwrap();
+            let key = queued.key();
+            queued.acknowledged().await.unwrap();
+            sim.sleep(ms(200)).await;
+            key
+        };
+        let apart = sim.world().isolate(HERE);
+        let writer = open(sim, HOME).await;
+        let born = rewrite(&writer).await;
+        rewrite(&open(sim, HOME).await).await;
+        rewrite(&open(sim, node(1, 0)).await).await;
+        for effect in
+            [Effect::WriteAt(0, "void".into()), Effect::TruncateToZero, Effect::WriteAt(8, "shown".into())]
+        {
+            writer.write("f", Effect::ToFile(born, effect.into())).await.unwrap();
+        }
+        writer.rename("f", "g").await.unwrap();
+        rewrite(&writer).await;
+        writer.session.close().await.unwrap();
+        sim.world().heal(apart);
+        sim.sleep(AGES * 2).await;
+    });
+}
