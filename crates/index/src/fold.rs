@@ -144,7 +144,7 @@ impl Shape {
             Change::Truncate { size } => (end.min(*size), *size, 0, true),
             Change::Rewrite => (0, 0, 0, true),
             Change::SetAttrs { .. } | Change::MovedAway(_) => return None,
-            Change::ToFile { .. } | Change::RewriteAs { .. } => return None,
+            Change::ToFile { .. } | Change::RewriteAs { .. } | Change::SetDir { .. } => return None,
             Change::Unsaved(_) | Change::Dismiss(_) => return None,
             Change::PutInParts { .. } | Change::DepartedInParts { .. } => return None,
             Change::Departed(_) | Change::DepartedWith { .. } => return None,
@@ -344,6 +344,15 @@ impl State {
                 }
             }
             _ => {}
+        }
+        if let Some((mode, meta)) = record.dir_attrs.as_deref()
+            && let Change::EnsureDir { mtime: given } = change
+            && let Some(inode) = self.inode.as_mut().filter(|inode| inode.kind == Kind::Directory)
+        {
+            (inode.mode, inode.mtime) = (mode.unwrap_or(inode.mode), given.unwrap_or(mtime));
+            inode.date(key);
+            inode.set_meta(meta.clone());
+            inode.digests = plait_model::digests::take(&mut inode.meta).or(inode.digests.take());
         }
         if let (Some(inode), Some(edit)) = (&mut self.inode, &edit) {
             (inode.size, inode.mtime) = (edit.size, mtime);

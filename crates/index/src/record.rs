@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use plait_model::byte_mask::ByteMask;
+use plait_model::change::MetaChanges;
 use plait_model::change::{MovedData, Verb};
 use plait_model::codec::{self, Damaged};
 use plait_model::cut::{EVERY_LOG, keep_highest};
@@ -92,6 +93,8 @@ pub struct Record {
     pub old_truncation: Option<OldTruncation>,
     /// The mode of the file, if this begins one and is no put.
     pub mode: Option<u16>,
+    /// The mode and the metadata of a [`Change::SetDir`].
+    pub dir_attrs: Option<Box<(Option<u16>, MetaChanges)>>,
     /// What a rename names at the new path.
     pub moved_data: Option<Box<MovedData>>,
     /// See [`Change::parts`].
@@ -131,6 +134,10 @@ impl Record {
         let (truncates_to_zero, old_truncation) = (change.truncates_to_zero(), OldTruncation::of(&change));
         let rewrites_open_file = change.rewrites_open_file();
         let mode = if let Change::RewriteAs { mode } = change { Some(mode) } else { None };
+        let dir_attrs = match &change {
+            Change::SetDir { mode, meta, .. } => Some(Box::new((*mode, meta.clone()))),
+            _ => None,
+        };
         let (moved_data, parts) = (change.moved_data().cloned().map(Box::new), change.parts());
         let ((mut change, to_file), mut vacant) = (change.split_file(), None);
         if is_marked && let Change::Put { attrs, .. } = &mut change {
@@ -149,6 +156,7 @@ impl Record {
             rewrites_open_file,
             old_truncation,
             mode,
+            dir_attrs,
             moved_data,
             parts,
             moved_data_lost: None,

@@ -16,6 +16,8 @@ pub use crate::verb::{Amends, Verb};
 use crate::{LaneId, Offset, OrderKey, Position, limits};
 
 pub type Meta = BTreeMap<String, String>;
+/// A `None` removes the key.
+pub type MetaChanges = BTreeMap<String, Option<String>>;
 
 /// As the limits count them.
 pub fn meta_bytes(meta: &Meta) -> usize {
@@ -209,6 +211,13 @@ pub enum Change {
         part: u8,
         last: u8,
     },
+    /// An [`Self::EnsureDir`] that gives the directory these attributes, also if it was there. It leaves any other kind
+    /// of file as it is. The mtime is the operation's time if absent, and `meta` may have [digests](crate::digests).
+    SetDir {
+        mode: Option<u16>,
+        mtime: Option<i64>,
+        meta: MetaChanges,
+    },
 }
 
 /// The changes that an open file can take.
@@ -277,6 +286,14 @@ impl From<Amendment> for Change {
 }
 
 impl Change {
+    /// Takes the place of a directory's put, and replaces only the metadata that its writer has `seen` there.
+    pub fn set_dir(Attrs { mode, mtime, meta, .. }: Attrs, seen: Option<&Meta>) -> Self {
+        let removed = seen.into_iter().flat_map(Meta::keys).filter(|name| !meta.contains_key(*name));
+        let mut changes: MetaChanges = removed.map(|name| (name.clone(), None)).collect();
+        changes.extend(meta.into_iter().map(|(name, value)| (name, Some(value))));
+        Change::SetDir { mode, mtime, meta: changes }
+    }
+
     pub fn byte_mask(&self) -> Option<&ByteMask> {
         if let Change::ToFile { amendment: Amendment::Patch { byte_mask, .. }, .. } = self {
             Some(byte_mask)
@@ -373,7 +390,7 @@ impl Change {
     }
 
     /// The reverse of [`Self::to_file`]. Each change comes out in its plain form: a patch as a write without its
-    /// [`Self::byte_mask`], a departure as moved away, and a rewrite without its mode.
+    /// [`Self::byte_mask`], a departure as moved away, and a rewrite or a directory without its attributes.
     pub fn split_file(self) -> (Self, Option<OrderKey>) {
         match self {
             Change::ToFile { born, amendment } => (amendment.into(), Some(born)),
@@ -382,6 +399,7 @@ impl Change {
             | Change::DepartedWith { departure, .. }
             | Change::DepartedInParts { departure, .. } => (Change::MovedAway(departure.moved), None),
             Change::RewriteAs { .. } => (Change::Rewrite, None),
+            Change::SetDir { mtime, .. } => (Change::EnsureDir { mtime }, None),
             change => (change, None),
         }
     }
@@ -434,7 +452,7 @@ impl Change {
             Change::Append { pieces } => (0, pieces, 0),
             Change::WriteAt { offset, pieces } => (*offset, pieces, 0),
             Change::Truncate { size } => (*size, &[], 0),
-            Change::SetAttrs { meta, .. } => {
+            Change::SetAttrs { meta, .. } | Change::SetDir { meta, .. } => {
                 (0, &[], meta.iter().map(|(k, v)| k.len() + v.as_ref().map_or(0, String::len)).sum())
             }
             Change::Delete | Change::MovedAway(_) | Change::Departed(_) | Change::DepartedWith { .. } => {

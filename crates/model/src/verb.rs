@@ -29,6 +29,8 @@ pub enum Verb {
     /// These come out as a put, and as moved away.
     PutInParts,
     DepartedInParts,
+    /// And this as [`Self::EnsureDir`].
+    SetDir,
 }
 
 /// The start of an [`Amendment`](crate::change::Amendment).
@@ -52,6 +54,7 @@ impl Verb {
             Verb::Departed | Verb::DepartedWith | Verb::DepartedInParts => Verb::MovedAway,
             Verb::PutInParts => Verb::Put,
             Verb::RewriteAs => Verb::Rewrite,
+            Verb::SetDir => Verb::EnsureDir,
             verb => verb,
         })
     }

@@ -49,7 +49,8 @@ fn charge_of(op: &Op) -> Charge {
     }
     for change in op.edits.iter().map(|edit| &edit.change) {
         let bytes = Piece::total_size(change.pieces());
-        let is_new = change.is_put() || matches!(change, Change::EnsureDir { .. } | Change::Unsaved(_));
+        let is_new = change.is_put()
+            || matches!(change, Change::EnsureDir { .. } | Change::SetDir { .. } | Change::Unsaved(_));
         charge.usage = charge.usage + Usage { bytes, files: is_new.into() };
         charge.may_create |= is_new
             || matches!(change, Change::Append { .. } | Change::WriteAt { .. } | Change::Truncate { .. });

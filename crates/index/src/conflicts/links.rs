@@ -34,7 +34,7 @@ impl Role {
                 Kind::File => Self::LinkedFile,
                 _ => Self::OtherKind,
             },
-            Change::EnsureDir { .. } => Self::OtherKind,
+            Change::EnsureDir { .. } | Change::SetDir { .. } => Self::OtherKind,
             Change::Append { pieces } | Change::WriteAt { pieces, .. } if !pieces.is_empty() => Self::ByPath,
             Change::Truncate { .. } => Self::ByPath,
             _ if let Some(departure) = change.departure() => {

@@ -71,6 +71,9 @@ impl World {
             5 if rng.random_bool(0.4) => Change::Rewrite,
             5 if rng.random_bool(0.3) => Change::Truncate { size: 0 },
             5 => Change::Truncate { size: rng.random_range(0..40) },
+            7 if mode.is_some() != mtime.is_some() => {
+                Change::SetDir { mode, mtime, meta: [(name, mode.map(|_| "dir".into()))].into() }
+            }
             6 | 7 => Change::Delete,
             8 if name == "k0" && mode.is_none() => Change::EnsureDir { mtime },
             8 => Change::SetAttrs {

@@ -71,6 +71,19 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             Change::EnsureDir { .. } => {
                 (Change::SetAttrs { mode: None, mtime: None, meta: BTreeMap::new() }, None)
             }
+            &&Change::SetDir { mode, mtime, ref meta } => match file.stat.as_ref().map(Stat::is_dir) {
+                None => {
+                    let meta =
+                        meta.iter().filter_map(|(name, it)| Some((name.clone(), it.clone()?))).collect();
+                    let attrs = plait_model::Attrs { kind: Kind::Directory, mode, mtime, meta };
+                    (Change::Put { attrs, pieces: Vec::new() }, None)
+                }
+                Some(true) => (
+                    Change::SetAttrs { mode, mtime: mtime.or(Some(key.time as i64)), meta: meta.clone() },
+                    None,
+                ),
+                Some(false) => (Change::SetAttrs { mode: None, mtime: None, meta: BTreeMap::new() }, None),
+            },
             change => Change::clone(change).split_file(),
         };
         if let Change::Append { pieces } = &mut change
@@ -110,6 +123,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             | Change::DepartedInParts { .. }
             | Change::PutInParts { .. }
             | Change::RewriteAs { .. }
+            | Change::SetDir { .. }
             | Change::Unsaved(_)
             | Change::Dismiss(_)
             | Change::EnsureDir { .. } => {

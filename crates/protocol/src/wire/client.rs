@@ -138,6 +138,7 @@ impl Op {
                     | WriteAt { .. }
                     | Truncate { .. }
                     | EnsureDir { .. }
+                    | SetDir { .. }
                     | Unsaved(_)
             )
         };
