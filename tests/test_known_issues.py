@@ -135,23 +135,6 @@ def test_a_compiled_wrapper_that_compiled_code_drops_saves_nothing(arden):
     assert arden.get("f") == b"old", PROMISE
 
 
-def test_a_close_at_exit_after_sys_exit_1_saves_nothing(cluster, container, arden):
-    arden.put("f", b"old")
-    arden.publish()
-    program = f"""if True:
-        import atexit, plait, sys
-        session = plait.connect({str(cluster.config("arden"))!r}, {container!r})
-        file = session.writer("f")
-        atexit.register(session.close)
-        atexit.register(file.close)
-        file.write(b"half")
-        sys.exit("bad input")"""
-    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
-    assert done.stderr.startswith("bad input"), done.stderr
-    with cluster.connect("arden", container) as later:
-        assert later.get("f") == b"old", PROMISE
-
-
 def test_a_change_reaches_all_names_of_a_hard_link_or_is_refused(mount, arden):
     ((top := mount()) / "a").write_bytes(b"old")
     os.link(top / "a", top / "b")

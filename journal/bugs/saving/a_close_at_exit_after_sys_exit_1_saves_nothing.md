@@ -1,9 +1,17 @@
-# A close at the exit saves half a file after `sys.exit(1)`
+# A close at the exit saved half a file after `sys.exit(1)`
 
-**How it shows.** A program gives `file.close` to `atexit`, writes half, and calls `sys.exit("bad input")`. The half replaces the old file.
+**Found by.** An independent test of Python's files.
+
+**How it showed.** A program gives `file.close` to `atexit`, writes half, and calls `sys.exit("bad input")`. The half replaced the old file.
 
 **Cause.** While exit handlers run, the status is only on the interpreter's C stack.
 
-**Fix.** None exists: see [the proof and the attempts to refute it](../../fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart).
+**Fix.** Plait wraps `sys.exit`, and attaches an object to its exception. If that is freed while no code of the program runs, the interpreter has handled the exception.
+If it is still alive at the exit, its traceback tells. An [earlier trial](../../fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart) raised a subclass
+of `SystemExit`, which would fail every test that compares the exception's type.
 
-**Test.** The test of this name in `tests/test_known_issues.py`, expected to fail.
+**Still open.** `raise SystemExit(1)`, `exit(1)`, and a `sys.exit` that was imported before Plait all pass the wrapper by.
+
+**Cost.** A whole file that only an exit handler closes is kept and not saved if the program fails, as after a traceback.
+
+**Test.** The test of this name in `tests/test_exits.py`. What is open is expected to fail there.

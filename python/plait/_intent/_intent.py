@@ -9,7 +9,7 @@ from types import FrameType
 from typing import Any, Literal, NamedTuple, TypeAlias
 
 from .. import _native
-from . import _handlers, _tasks, _threads
+from . import _exits, _handlers, _tasks, _threads
 from ._blocks import contexts
 from ._handlers import Failure, all_at_hand, brings_data
 from ._threads import handed_on
@@ -81,6 +81,7 @@ class Intent:
         self._written_during = sys.exception() or (failures[0].error if failures else None)
         self._thread, self._opened_at = threading.get_ident(), _threads.moment()
         self._collection, self._uncaught = _native.collection(), _uncaught()
+        self._is_opened_at_exit = _is_exit_handler()
         self._openers = _handlers.routines()
         self._written_for = handed_on()
         self._written_in: list[Failure] = []
@@ -164,6 +165,8 @@ class Intent:
             return verdict
         if _uncaught() is not self._uncaught and _is_exit_handler():
             return Verdict("dropped", "the program ended with an exception")
+        if not self._is_opened_at_exit and _is_exit_handler() and _exits.has_failed():
+            return Verdict("dropped", "the program ended with a failure")
         failures = self._failures()
         if failures and not _handlers.IS_KNOWN:
             return Verdict(
