@@ -8,7 +8,7 @@ if TYPE_CHECKING:
 
 Kind: TypeAlias = Literal["file", "directory", "symlink", "fifo", "socket"]
 Form: TypeAlias = Literal["file", "appends", "writes", "symlink", "directory", "delete", "attributes"]
-Purpose: TypeAlias = Literal["file", "edit", "link", "directory", "removal"]
+Purpose: TypeAlias = Literal["file", "edit", "link", "new", "directory", "removal"]
 Occupant: TypeAlias = Literal["replace", "narrow", "refuse"]
 
 

@@ -18,7 +18,15 @@ from ._reading import Reading, View
 from ._records import Event, LostWrite, Occupant, Place, Purpose, Snapshot, decode
 from ._saving import check_metadata
 from ._streams import Writer
-from .errors import ConfigError, Error, InvalidError, IsDirectoryError, _from_errno
+from .errors import (
+    ConfigError,
+    Error,
+    ExistsError,
+    InvalidError,
+    IsDirectoryError,
+    NotDirectoryError,
+    _from_errno,
+)
 
 
 def connect(
@@ -84,15 +92,18 @@ class Session(Reading, Historical):
         return [Place(decode(path), stat) for path, stat in found]
 
     def _place(self, path: Path, purpose: Purpose) -> Place:
-        if purpose in ("file", "link") and not _args.path(path):
+        if purpose in ("file", "link", "new") and not _args.path(path):
             raise InvalidError('bad path "": it is empty')
         return self._places([path], purpose)[0]
 
     def _new_place(self, path: Path) -> Place:
         """The place for a file that must not exist yet."""
-        with contextlib.suppress(IsDirectoryError):
-            if (place := self._place(path, "link")).stat is None:
-                return place
+        with contextlib.suppress(ExistsError, IsDirectoryError, NotDirectoryError):
+            return self._place(path, "new")
+        # Another session may just have given the name up.
+        self._link.connection().await_returned()
+        with contextlib.suppress(ExistsError, IsDirectoryError):
+            return self._place(path, "new")
         raise _from_errno(errno.EEXIST, decode(_args.path(path)))
 
     def _upload(self, path: str, attrs: _args.Attrs, occupant: Occupant) -> _native.Upload:

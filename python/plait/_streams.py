@@ -115,4 +115,4 @@ class Writer(OutputFile, io.BufferedIOBase):
         self._open(_native.Output(upload, is_readable=False, buffer=0), name)
 
     def _save(self) -> None:
-        self._opened().commit(is_new=False)
+        self._opened().commit(is_new=False, is_claimed=False)

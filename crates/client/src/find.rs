@@ -46,7 +46,7 @@ impl Reader {
         let is_clear = records.iter().flatten().all(|record| record.stat.is_dir());
         let place = |(name, stat): (&Name, Option<Stat>)| {
             let is_plain = stat.as_ref().map_or(is_clear, |stat| name.ends_at(stat));
-            is_plain.then(|| Place { path: name.path.clone(), stat })
+            is_plain.then(|| Place { path: name.path.clone(), stat, linked: None })
         };
         Ok(names.iter().zip(stats).map(place).collect())
     }
@@ -98,6 +98,13 @@ impl Reader {
     /// Where `name` leads, whether or not anything is there yet.
     pub async fn locate(&self, name: impl AsRef<[u8]>, last: Last) -> Result<Place> {
         self.locate_many(&[read_name(name.as_ref(), last)?]).await?.pop().ok_or_else(unexpected)?
+    }
+
+    /// [`Self::locate`] for each of these links, at one view.
+    pub async fn follow_each(&self, links: &[Path]) -> Result<Vec<Result<Place>>> {
+        let names: Vec<_> =
+            links.iter().map(|link| read_name(link.as_bytes(), Last::Follow)).collect::<Result<_>>()?;
+        self.fixed().await?.follow_links(&names).await
     }
 
     /// Whether a link at `link` with this `text` leads to `file`, or would if it were there.

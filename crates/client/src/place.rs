@@ -1,20 +1,25 @@
 //! Writes by name: they look first, follow symbolic links as a mount does, and refuse the wrong kind.
 //!
-//! The look and the write are two steps, so a concurrent writer can still come between them. While the
+//! Unless the look is [claimed](Session::claim_places), a concurrent writer can come between it and the write. While the
 //! site gives no views there is nothing to look at, so they wait for it.
 
-use std::collections::{BTreeMap, HashSet};
+mod claimed;
+mod dirs;
 
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use futures::future::try_join_all;
 use plait_model::change::meta_bytes;
 use plait_model::path::ancestors;
 use plait_model::query::Stat;
 use plait_model::{Change, Kind, Path, limits};
 use plait_protocol::Error;
 
+pub use self::claimed::Wanted;
 use crate::port::unexpected;
 use crate::rename::{Relocation, Rename, RenameRules, Renamed};
 use crate::walk::{Last, Name, Place};
-use crate::{Result, Session};
+use crate::{Reader, Result, Session};
 
 /// What a write is going to do at a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +30,8 @@ pub enum Purpose {
     Edit,
     /// Make a link or a FIFO, in place of anything but a directory.
     Link,
+    /// Make anything, where nothing is.
+    New,
     /// Make a directory, unless one is there.
     Directory,
     /// Delete or move away what has the name, which is never the whole container.
@@ -35,7 +42,7 @@ impl Purpose {
     fn last(self) -> Last {
         match self {
             Self::File | Self::Edit | Self::Directory => Last::Follow,
-            Self::Link | Self::Removal => Last::Keep,
+            Self::Link | Self::New | Self::Removal => Last::Keep,
         }
     }
 
@@ -49,6 +56,7 @@ impl Purpose {
             (Self::File | Self::Edit, Some(Kind::Socket)) => {
                 Err(Error::Invalid(format!("{path:?} is a socket")))
             }
+            (Self::New, Some(_)) => Err(Error::Exists(path)),
             (Self::Directory, Some(_)) if !place.is_dir() => Err(Error::Exists(path)),
             (Self::Removal, _) if path.is_root() => {
                 Err(Error::Invalid("this names the whole container, and not a path in it".into()))
@@ -59,11 +67,42 @@ impl Purpose {
 }
 
 /// Refuses files of which one would lie below another.
-fn check_apart(places: &[Place]) -> Result<()> {
-    let files: HashSet<_> = places.iter().map(|place| place.path.as_bytes()).collect();
+fn check_apart<'a>(places: impl Iterator<Item = &'a Place>) -> Result<()> {
+    let files: HashSet<_> = places.map(|place| place.path.as_bytes()).collect();
     match files.iter().flat_map(|path| ancestors(path)).find(|above| files.contains(above)) {
         Some(file) => Err(Error::NotDirectory(Path::file(file)?)),
         None => Ok(()),
+    }
+}
+
+impl Reader {
+    async fn places(&self, names: &[Name], purposes: &[Purpose]) -> Result<Vec<Place>> {
+        let places: Vec<_> = self.locate_many(names).await?.into_iter().collect::<Result<_>>()?;
+        let (mut files, mut kept) = (Vec::new(), Vec::new());
+        for ((name, purpose), place) in names.iter().zip(purposes).zip(&places) {
+            purpose.check(name, place)?;
+            match purpose {
+                Purpose::File | Purpose::Edit | Purpose::Link | Purpose::New => files.push(place),
+                Purpose::Directory if place.stat.is_none() && place.path != name.path => {
+                    kept.push(Name { last: Last::Keep, ..name.clone() })
+                }
+                Purpose::Directory | Purpose::Removal => {}
+            }
+        }
+        check_apart(files.into_iter())?;
+        for (purpose, place) in purposes.iter().zip(&places) {
+            if let (Purpose::Edit, Some(file)) = (purpose, &place.stat) {
+                self.refuse_hard_link(file).await?;
+            }
+        }
+        // As `mkdir` does, it refuses a link to nothing.
+        let own = if kept.is_empty() { Vec::new() } else { self.locate_many(&kept).await? };
+        for (name, place) in kept.iter().zip(own) {
+            if place?.stat.is_some() {
+                return Err(Error::Exists(name.path.clone()));
+            }
+        }
+        Ok(places)
     }
 }
 
@@ -82,31 +121,11 @@ impl Session {
         self.check_writable()?;
         let parse = |name: N| Name::parse(name.as_ref(), purpose.last());
         let names: Vec<_> = names.into_iter().map(parse).collect::<Result<_>>()?;
-        let places: Vec<_> = self.look(&names).await?.into_iter().collect::<Result<_>>()?;
-        names.iter().zip(&places).try_for_each(|(name, place)| purpose.check(name, place))?;
-        match purpose {
-            Purpose::File | Purpose::Link => check_apart(&places)?,
-            Purpose::Edit => {
-                check_apart(&places)?;
-                for file in places.iter().filter_map(|place| place.stat.as_ref()) {
-                    self.latest().refuse_hard_link(file).await?;
-                }
-            }
-            // As `mkdir` does, it refuses a link to nothing.
-            Purpose::Directory => {
-                let diverted =
-                    names.iter().zip(&places).filter(|(name, to)| to.stat.is_none() && to.path != name.path);
-                let kept: Vec<_> =
-                    diverted.map(|(name, _)| Name { last: Last::Keep, ..name.clone() }).collect();
-                for (name, place) in kept.iter().zip(self.look(&kept).await?) {
-                    if place?.stat.is_some() {
-                        return Err(Error::Exists(name.path.clone()));
-                    }
-                }
-            }
-            Purpose::Removal => {}
+        if names.is_empty() {
+            return Ok(Vec::new());
         }
-        Ok(places)
+        self.await_abandoned().await?;
+        self.latest().places(&names, &vec![purpose; names.len()]).await
     }
 
     /// Where each name leads, for a writer that has rules of its own.
@@ -134,18 +153,18 @@ impl Session {
             Err(Error::NotFound(_)) => return Ok(()),
             place => place?,
         };
+        if !place.is_dir() {
+            return if place.stat.is_some() {
+                self.delete(place.path).await
+            } else {
+                self.delete_unseen(place.path).await
+            };
+        }
         // A file that a directory hides can go.
-        if place.is_dir() && self.latest().list(&place.path, false)?.next().await?.is_some() {
-            let record = self.latest().read_many([place.path.clone()], 0, Some(0)).await?.pop().flatten();
-            if record.is_none_or(|record| record.stat.is_dir()) {
-                return Err(Error::NotEmpty(place.path));
-            }
+        if place.stat.as_ref().is_some_and(Stat::hides_file) {
+            return self.delete(place.path).await;
         }
-        if place.stat.is_some() {
-            self.delete(place.path).await
-        } else {
-            self.delete_unseen(place.path).await
-        }
+        self.remove_dir(&place.path).await
     }
 
     /// Deletes what others may have written and the view lacks. It leaves a container that was never written
@@ -170,9 +189,7 @@ impl Session {
         let Some(mut stat) = found else { return Ok(()) };
         let path = Path::file(&stat.path)?;
         if stat.hides_file() {
-            return Err(Error::Invalid(format!(
-                "the directory {path:?} hides a file, so it has no attributes"
-            )));
+            return Err(dirs::hides_file(&path));
         }
         for (key, value) in meta.clone() {
             match value {
@@ -223,7 +240,7 @@ impl Session {
         }
         let mut tries_left = 3;
         loop {
-            let (from, to) = self.ends(from, to, Last::Keep).await?;
+            let (from, to) = self.present_ends(from, to).await?;
             turn.extend([from.path.clone(), to.path.clone()]);
             let rules = RenameRules { is_dir: from.is_dir(), reads_ahead: true, ..RenameRules::default() };
             let mut rename = Rename::claim(self, from.path, to.path, rules).await?;
@@ -249,6 +266,30 @@ impl Session {
         self.check_writable()?;
         self.await_abandoned().await?;
         Ok(self.latest().find_source(name).await?.path)
+    }
+
+    /// What a rename's names lead to after the changes of name that have returned. Its claim can only follow that look.
+    async fn present_ends(&self, from: &[u8], to: &[u8]) -> Result<(Stat, Place)> {
+        let given = [Path::dir(from)?, Path::dir(to)?];
+        let names = given.iter().flat_map(|end| ancestors(end.as_bytes()).chain([end.as_bytes()]));
+        let names: BTreeSet<_> = names.filter_map(|name| Path::file(name).ok()).collect();
+        let asking =
+            try_join_all(names.iter().map(|name| self.await_announced_promptly(name)).collect::<Vec<_>>());
+        let (news, mut ends) = futures::join!(asking, self.ends(from, to, Last::Keep));
+        if news?.contains(&true) {
+            ends = self.ends(from, to, Last::Keep).await;
+        }
+        match ends {
+            Ok((source, target)) if source.path == given[0] && target.linked.is_none() => {
+                Ok((source, target))
+            }
+            Err(error @ Error::Unavailable(_)) => Err(error),
+            // A link may lead through any name.
+            _ => {
+                self.await_tree(&Path::default()).await?;
+                self.ends(from, to, Last::Keep).await
+            }
+        }
     }
 
     async fn ends(&self, from: &[u8], to: &[u8], last: Last) -> Result<(Stat, Place)> {

@@ -5,6 +5,7 @@ mod concatenation;
 mod links;
 mod own_put;
 mod parts;
+mod removal;
 mod writers;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ use plait_protocol::wire::client::{Edit, Read};
 pub use self::claimed::{Rename, RenameRules, Renamed};
 pub use self::concatenation::Concatenation;
 use self::links::Links;
+pub use self::removal::Removal;
 use crate::port::unexpected;
 use crate::{Pending, Reader, Result, Session, gate};
 
@@ -351,18 +353,6 @@ impl Session {
             }
         }
         futures::future::try_join_all(queued).await.map(drop)
-    }
-
-    /// The operations that remove a file as the session now finds it, and spare the writes that are still on their way.
-    pub(crate) async fn removals(&self, path: &Path) -> Result<Vec<Draft>> {
-        if self.port().inspect(|machine| machine.paths_under_way().any(|other| other == path)) {
-            self.port().drain(self.0.timeout).await?;
-        }
-        let mut view = self.latest();
-        let Some(file) = view.request_file(Read::Layout(path.clone())).await? else { return Ok(Vec::new()) };
-        let File { stat, moved, .. } = view.whole_layout(file).await?;
-        let changes = parts::departures(&stat, moved, &MovedData::default()).into_iter();
-        Ok(changes.map(|change| view.removal(path, change.split_file().0)).collect())
     }
 
     pub(crate) async fn relocate(

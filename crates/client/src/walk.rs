@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use plait_model::query::Stat;
-use plait_model::{Attrs, Kind, Path, mode};
+use plait_model::{Attrs, Kind, OrderKey, Path, mode};
 use plait_protocol::Error;
 
 use crate::Result;
@@ -26,6 +26,8 @@ pub struct Place {
     pub path: Path,
     /// What is there.
     pub stat: Option<Stat>,
+    /// The last change to a link on the way, if there is one.
+    pub linked: Option<OrderKey>,
 }
 
 impl Place {
@@ -98,7 +100,7 @@ impl Known {
         let link = name.link.iter().flat_map(|text| parts(text, true));
         let mut ahead: Vec<_> = link.chain(parts(name.path.as_bytes(), false)).collect();
         let (root, mut behind) = (Stat::implicit_dir(Path::default()), Vec::<&Stat>::new());
-        let (mut links, mut slash) = (0, name.slash);
+        let (mut links, mut linked, mut slash) = (0, None, name.slash);
         while let Some(part) = ahead.pop() {
             let path = match part.text {
                 b"." => continue,
@@ -115,13 +117,13 @@ impl Known {
                 }
                 Some(None) => {
                     let path = ahead.iter().rev().try_fold(path, |path, part| path.join(part.text))?;
-                    return Ok(Step::Done(Place { path, stat: None }));
+                    return Ok(Step::Done(Place { path, stat: None, linked }));
                 }
                 Some(Some(stat)) => stat,
             };
             if stat.kind == Kind::Symlink && (!ahead.is_empty() || name.last == Last::Follow) {
                 let target = &self.targets[&path];
-                links += 1;
+                (links, linked) = (links + 1, linked.max(stat.last));
                 if links > MOST_LINKS {
                     return Err(Error::LinkLoop(name.path.clone()));
                 } else if target.is_empty() || target.starts_with(b"/") {
@@ -136,7 +138,7 @@ impl Known {
             }
         }
         let stat = behind.pop().unwrap_or(&root);
-        Ok(Step::Done(Place { path: stat.path.clone(), stat: Some(stat.clone()) }))
+        Ok(Step::Done(Place { path: stat.path.clone(), stat: Some(stat.clone()), linked }))
     }
 }
 

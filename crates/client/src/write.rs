@@ -453,13 +453,13 @@ impl Session {
 
     /// More writes may reach a late file that sort before any delete, and nobody has seen those yet.
     async fn start_deleting_late(&self, path: Path) -> Result<Pending> {
-        let mut removals = self.removals(&path).await?;
-        let last =
-            removals.pop().map_or_else(|| draft(path, Change::MovedAway(Moved::default()), None), Ok)?;
-        for removal in removals {
-            self.queue(removal).await?.await?;
+        if self.port().inspect(|machine| machine.paths_under_way().any(|other| *other == path)) {
+            self.port().drain(self.0.timeout).await?;
         }
-        self.queue(last).await
+        match self.latest().removal_of(&path).await? {
+            Some(removal) => removal.start(self).await,
+            None => self.queue(draft(path, Change::MovedAway(Moved::default()), None)?).await,
+        }
     }
 
     /// Queues a record for a directory that exists only through its files. No quota or full site refuses that.
@@ -539,9 +539,12 @@ impl Session {
         self.awaited().start_change(path, Change::Delete).await?.await
     }
 
-    /// Makes a directory that exists even while it is empty.
+    /// Makes a directory that exists even while it is empty, unless another kind of file has the path.
     pub async fn mkdir(&self, path: impl AsRef<[u8]>, mode: Option<u16>) -> Result<()> {
-        self.put_with(path, Bytes::new(), Attrs { kind: Kind::Directory, mode, ..Attrs::default() }).await
+        self.awaited()
+            .start_change(path, Change::SetDir { mode, mtime: None, meta: BTreeMap::new() })
+            .await?
+            .await
     }
 
     pub async fn symlink(&self, path: impl AsRef<[u8]>, target: impl Into<Bytes>) -> Result<()> {

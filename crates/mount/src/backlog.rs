@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use plait_client::{Attrs, Kind, Path};
 use plait_model::byte_mask::ByteMask;
-use plait_model::{Change, OrderKey, limits};
+use plait_model::{Change, Moved, OrderKey, limits};
 use tokio::sync::oneshot;
 
 use crate::errors::Result;
@@ -40,6 +40,8 @@ pub enum Edit {
         meta: BTreeMap<String, Option<String>>,
     },
     Delete,
+    /// Of the directory that these operations made, and of no file that has taken its place.
+    RemoveDir(Moved),
 }
 
 impl Edit {
@@ -146,7 +148,8 @@ impl Op {
     /// Whether its key becomes part of the file's lineage.
     pub fn begins_file(&self) -> bool {
         self.edit == Edit::Rewrite
-            || (self.born.is_none() && !matches!(self.edit, Edit::SetAttrs { .. } | Edit::Delete))
+            || (self.born.is_none()
+                && !matches!(self.edit, Edit::SetAttrs { .. } | Edit::Delete | Edit::RemoveDir(_)))
     }
 
     pub fn changes_names(&self) -> bool {

@@ -38,7 +38,7 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
         Edit::Put(..) => true,
         Edit::Append(_) | Edit::WriteAt(..) | Edit::Patch(..) | Edit::Truncate(_) => !is_file,
         Edit::Rewrite => !is_file,
-        Edit::SetAttrs { .. } | Edit::Delete => false,
+        Edit::SetAttrs { .. } | Edit::Delete | Edit::RemoveDir(_) => false,
     };
     let resized = |old: Option<Stat>, size: &dyn Fn(u64) -> u64| {
         let old = old.filter(|old| old.kind == Kind::File).unwrap_or_else(|| new(Kind::File));
@@ -74,7 +74,7 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
             };
             (old.map(set), mtime.map(|_| false))
         }
-        Edit::Delete => (None, None),
+        Edit::Delete | Edit::RemoveDir(_) => (None, None),
     };
     if let Some(stat) = &mut stat {
         stat.last.get_or_insert_default();

@@ -221,6 +221,7 @@ impl Connection {
         let purpose = match purpose {
             "edit" => Purpose::Edit,
             "link" => Purpose::Link,
+            "new" => Purpose::New,
             "directory" => Purpose::Directory,
             "removal" => Purpose::Removal,
             _ => Purpose::File,
@@ -255,19 +256,24 @@ impl Connection {
     }
 
     fn mkdir(&self, py: Python<'_>, path: &[u8], mode: Option<u16>) -> PyResult<()> {
+        block(py, self.0.get(py)?.make_dir(path, mode))
+    }
+
+    fn rmdir(&self, py: Python<'_>, path: &[u8]) -> PyResult<()> {
         let session = self.0.get(py)?;
+        block(py, async { session.remove_dir(&Path::file(path)?).await })
+    }
+
+    fn keep_parents(&self, py: Python<'_>, paths: Vec<Bound<'_, PyBytes>>) -> PyResult<()> {
+        let (session, paths) = (self.0.get(py)?, crate::reader::slices(&paths));
         block(py, async {
-            let place = session.place(path, Purpose::Directory).await?;
-            // A put would undo the changes to it that this session has not seen.
-            match place.stat.filter(|dir| dir.last.is_some() && !dir.hides_file()) {
-                Some(_) if mode.is_none() => Ok(()),
-                Some(_) => session.set_attrs(&place.path, mode, None, BTreeMap::new()).await,
-                None => {
-                    let attrs = Attrs { kind: Kind::Directory, mode, ..Attrs::default() };
-                    session.awaited().start(&place.path, Write::Put(attrs), Bytes::new()).await?.await
-                }
-            }
+            session.keep_parents(&paths.into_iter().map(Path::dir).collect::<Result<Vec<_>, _>>()?).await
         })
+    }
+
+    /// Makes later views have the writes that have returned at the site.
+    fn await_returned(&self, py: Python<'_>) -> PyResult<()> {
+        block(py, self.0.get(py)?.await_tree(&Path::default()))
     }
 
     fn truncate(&self, py: Python<'_>, path: &[u8], size: u64) -> PyResult<()> {

@@ -10,13 +10,14 @@ use std::sync::{Arc, Once, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use plait_client::{Error, Session};
+use plait_client::{Claim, Error, Session};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, MutexGuard, Notify};
 
 use crate::blocking::{Owned, block, runtime};
+use crate::connection::Connection;
 use crate::contents::Contents;
 use crate::errors::Raise;
 use crate::streams::{Occupant, Target, Upload};
@@ -218,8 +219,9 @@ impl Output {
         Ok(self.lock(py)?.as_ref().is_none_or(|contents| contents.is_changed))
     }
 
-    /// With `is_new`, it fails if the path is taken. After a failure, the bytes can still be kept.
-    fn commit(&self, py: Python<'_>, is_new: bool) -> PyResult<()> {
+    /// With `is_new`, it fails if the path is taken. After a failure, the bytes can still be kept. It `is_claimed` while
+    /// its transaction has [`Claims`].
+    fn commit(&self, py: Python<'_>, is_new: bool, is_claimed: bool) -> PyResult<()> {
         let file = self.file.get(py)?;
         let occupant = if is_new { Occupant::Refuse } else { file.target.occupant };
         block(py, async {
@@ -236,7 +238,11 @@ impl Output {
                     .map_err(|error| Error::Local(error.to_string()))??,
             };
             let upload = slot.as_mut().and_then(|it| it.upload.as_mut()).ok_or_else(ended)?;
-            file.target.commit(upload, occupant).await.map(|()| *slot = None)
+            let outcome = match is_claimed {
+                true => file.target.commit_claimed(upload).await,
+                false => file.target.commit(upload, occupant).await,
+            };
+            outcome.map(|()| *slot = None)
         })
     }
 
@@ -251,6 +257,34 @@ impl Output {
     fn keep(&self, py: Python<'_>, why: String) -> PyResult<Option<bool>> {
         let answered = self.file.get(py)?.clone().keep(why);
         py.detach(move || answered.recv_timeout(PATIENCE).ok()).transpose().map_err(|error| error.raise(py))
+    }
+}
+
+/// Keeps the conditions of a transaction's files true while it saves them.
+#[pyclass(frozen, module = "plait._native")]
+pub struct Claims(Owned<Mutex<Option<Claim>>>);
+
+#[pymethods]
+impl Claims {
+    /// For the files of one connection that have conditions. It raises unless all of those hold.
+    #[new]
+    fn new(py: Python<'_>, connection: &Connection, outputs: Vec<Py<Output>>) -> PyResult<Self> {
+        let targets = outputs.iter().map(|output| Ok(&output.get().file.get(py)?.target));
+        let targets = targets.collect::<PyResult<Vec<_>>>()?;
+        let claim = block(py, Target::claim_all(connection.session(py)?, &targets))?;
+        Ok(Self(Owned::new(Some(claim).into())))
+    }
+
+    /// If the files `are_saved`, it fails unless the conditions have held meanwhile.
+    fn release(&self, py: Python<'_>, are_saved: bool) -> PyResult<()> {
+        let slot = self.0.get(py)?;
+        block(py, async {
+            match slot.lock().await.take() {
+                Some(claim) if are_saved => claim.finish().await,
+                Some(claim) => tokio::time::timeout(PATIENCE, claim.release()).map(|_| Ok(())).await,
+                None => Ok(()),
+            }
+        })
     }
 }
 

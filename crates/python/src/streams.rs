@@ -1,18 +1,15 @@
 //! Writes whose path is chosen before their bytes come.
 
-use std::time::{Duration, Instant};
-
-use plait_client::{Attrs, Bytes, Error, Path, Place, Purpose, Session, Stat, Write};
-use plait_model::{OrderKey, limits};
+use plait_client::{
+    Attrs, Bytes, Claim, Error, Hold, Kind, Path, Place, Purpose, Session, Stat, Wanted, Write,
+};
+use plait_model::{Change, limits};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
 use crate::blocking::{Owned, block};
 use crate::connection::{AttrFields, Connection};
 use crate::version::identity;
-
-/// Others can always come between a look and its write, so one that is this young need not be repeated.
-const LOOK_LASTS: Duration = Duration::from_millis(2);
 
 #[pyclass(frozen, module = "plait._native")]
 pub struct Appender(pub Owned<plait_client::Appender>);
@@ -39,28 +36,6 @@ pub enum Occupant {
     Refuse,
 }
 
-/// What a writer has found at a name.
-#[derive(Clone)]
-struct Look {
-    place: Place,
-    at: Instant,
-    /// The highest key that the session had written or seen by then.
-    key: OrderKey,
-}
-
-impl Look {
-    /// If it `refreshes`, it shows all that the site has published.
-    async fn at(session: &Session, name: &[u8], refreshes: bool) -> Result<Self, Error> {
-        let look = || session.place(name, Purpose::File);
-        let place = if refreshes { session.refreshed(look).await? } else { look().await };
-        Ok(Self { place: place?, at: Instant::now(), key: session.highest_key() })
-    }
-
-    fn holds(&self, session: &Session) -> bool {
-        self.at.elapsed() < LOOK_LASTS && session.highest_key() == self.key
-    }
-}
-
 /// Where an upload goes.
 #[derive(Clone)]
 pub struct Target {
@@ -70,41 +45,72 @@ pub struct Target {
     pub occupant: Occupant,
     /// The file that the upload began as a copy of.
     original: Option<Stat>,
-    look: Option<Look>,
 }
 
 impl Target {
-    /// Leaves the upload as it is, so that its bytes can be kept if this fails or is interrupted.
-    pub async fn commit(&self, upload: &mut plait_client::Upload, occupant: Occupant) -> Result<(), Error> {
-        let (session, attrs) = (&self.session, self.attrs.clone());
-        if let Occupant::Refuse = occupant {
-            let claim = session.claim(&self.path).await?;
-            upload.duplicate().await?.commit(&self.path, Write::Put(attrs)).await?.await?;
-            return claim.finish().await;
-        }
-        if let Some(original) = &self.original {
-            // Of two updates, the second must see the first.
-            let claim = session.reserve(&self.path).await?;
-            self.check_unchanged(original).await?;
-            upload.duplicate().await?.commit(&self.path, Write::Put(attrs)).await?.await?;
-            return claim.finish().await;
-        }
-        // Much time may have passed since the caller looked.
-        let place = match self.look.as_ref().filter(|look| look.holds(session)) {
-            Some(look) => look.place.clone(),
-            None => session.place(&self.path, Purpose::File).await?,
-        };
-        let attrs = if let Occupant::Narrow = occupant { place.narrow(attrs) } else { attrs };
-        upload.duplicate().await?.commit(&place.path, Write::Put(attrs)).await?.await
+    /// Whether its commit depends on what has the path.
+    fn has_condition(&self, occupant: Occupant) -> bool {
+        self.wanted(occupant).2 != Hold::Shared
     }
 
-    /// The commit would undo what others have written since.
-    async fn check_unchanged(&self, original: &Stat) -> Result<(), Error> {
-        let version = |stat: &Stat| (identity(stat), stat.mode, stat.meta.clone());
-        self.session.refresh().await?;
-        match self.session.place(&self.path, Purpose::Edit).await?.stat {
-            Some(now) if version(&now) == version(original) => Ok(()),
-            _ => Err(Error::Stale(self.path.clone())),
+    fn wanted(&self, occupant: Occupant) -> Wanted<'_> {
+        match (occupant, &self.original) {
+            (Occupant::Refuse, _) => (self.path.as_bytes(), Purpose::New, Hold::Exclusive),
+            (_, Some(_)) => (self.path.as_bytes(), Purpose::Edit, Hold::Reserved),
+            _ => (self.path.as_bytes(), Purpose::File, Hold::Shared),
+        }
+    }
+
+    /// Leaves the upload as it is, so that its bytes can be kept if this fails or is interrupted.
+    pub async fn commit(&self, upload: &mut plait_client::Upload, occupant: Occupant) -> Result<(), Error> {
+        let staged = upload.duplicate().await?;
+        match self.has_condition(occupant) {
+            true => self.session.await_tree(&self.path).await?,
+            false => self.session.refresh().await?,
+        }
+        self.session.write_in_place(self.wanted(occupant), |place| self.put(staged, place, occupant)).await
+    }
+
+    /// Likewise under the claim of [`Self::claim_all`]. It asks for no other, which might wait for that one.
+    pub async fn commit_claimed(&self, upload: &mut plait_client::Upload) -> Result<(), Error> {
+        let (name, purpose, _) = self.wanted(self.occupant);
+        self.put(upload.duplicate().await?, self.session.place(name, purpose).await?, self.occupant).await
+    }
+
+    /// Claims the paths of one session's targets, if all their conditions hold.
+    pub async fn claim_all(session: &Session, targets: &[&Self]) -> Result<Claim, Error> {
+        session.await_tree(&Path::default()).await?;
+        let wanted = Vec::from_iter(targets.iter().map(|target| target.wanted(target.occupant)));
+        let (claim, places) = session.claim_places(&wanted).await?;
+        match targets.iter().zip(&places).try_for_each(|(target, place)| target.check_unchanged(place)) {
+            Ok(()) => Ok(claim),
+            Err(error) => Err(claim.give_up(error).await),
+        }
+    }
+
+    async fn put(&self, staged: plait_client::Upload, place: Place, occupant: Occupant) -> Result<(), Error> {
+        self.check_unchanged(&place)?;
+        let attrs = self.attrs.clone();
+        if attrs.kind == Kind::Directory {
+            return self
+                .session
+                .awaited()
+                .start_change(&place.path, Change::set_dir(attrs, None))
+                .await?
+                .await;
+        }
+        let attrs = if let Occupant::Narrow = occupant { place.narrow(attrs) } else { attrs };
+        staged.commit(&place.path, Write::Put(attrs)).await?.await
+    }
+
+    /// The commit of an update would undo what others have written since.
+    fn check_unchanged(&self, now: &Place) -> Result<(), Error> {
+        let version = |stat: &Stat| (stat.path.clone(), identity(stat), stat.mode, stat.meta.clone());
+        match &self.original {
+            Some(original) if now.stat.as_ref().map(version) != Some(version(original)) => {
+                Err(Error::Stale(self.path.clone()))
+            }
+            _ => Ok(()),
         }
     }
 }
@@ -115,14 +121,7 @@ pub struct Upload(Owned<Target>);
 
 impl Upload {
     pub fn new(session: &Session, path: Path, attrs: Attrs, occupant: Occupant) -> Self {
-        Self(Owned::new(Target {
-            session: session.clone(),
-            path,
-            attrs,
-            occupant,
-            original: None,
-            look: None,
-        }))
+        Self(Owned::new(Target { session: session.clone(), path, attrs, occupant, original: None }))
     }
 
     pub fn updating(session: &Session, original: Stat) -> Self {
@@ -134,7 +133,6 @@ impl Upload {
             attrs,
             occupant: Occupant::Replace,
             original: Some(original),
-            look: None,
         }))
     }
 
@@ -163,10 +161,11 @@ impl Upload {
         refreshes: bool,
     ) -> PyResult<(Self, Bound<'py, PyBytes>)> {
         let session = connection.session(py)?.clone();
-        let look = block(py, Look::at(&session, name, refreshes))?;
-        let (path, shown) = (look.place.path.clone(), PyBytes::new(py, look.place.path.as_bytes()));
-        let (attrs, occupant, look) = (attrs.into(), Occupant::Narrow, Some(look));
-        Ok((Self(Owned::new(Target { session, path, attrs, occupant, original: None, look })), shown))
+        let look = || session.place(name, Purpose::File);
+        let path =
+            block(py, async { if refreshes { session.refreshed(look).await? } else { look().await } })?.path;
+        let shown = PyBytes::new(py, path.as_bytes());
+        Ok((Self::new(&session, path, attrs.into(), Occupant::Narrow), shown))
     }
 
     fn commit(&self, py: Python<'_>, data: &[u8]) -> PyResult<()> {

@@ -5,16 +5,17 @@
 
 use std::sync::Arc;
 
-use plait_client::{Download, Kind, Last, Path, Pending, Reader, Stat};
+use futures::stream::BoxStream;
+use plait_client::{Attrs, Bytes, Download, Hold, Kind, Last, Path, Pending, Reader, Stat, Upload, Write};
 use plait_model::access::Right;
 use plait_model::path::ancestors;
-use plait_model::{Container, OrderKey, limits};
+use plait_model::{Change, Container, OrderKey, limits};
 
 use crate::conditions::Conditions;
 use crate::error::{Error, Result, ensure, error};
 use crate::key::{Key, RESERVED, is_marker, reserved_path};
 use crate::object::Object;
-use crate::sessions::{ReadSession, Seen, Sessions, SharedKey, WriteSession};
+use crate::sessions::{ReadSession, Seen, Sessions, WriteSession, records};
 use crate::users::User;
 
 pub struct Bucket<'a> {
@@ -33,8 +34,26 @@ pub fn is_content(stat: &Stat) -> bool {
     !stat.path.as_bytes().starts_with(RESERVED.as_bytes()) && (!stat.is_dir() || is_marker(stat))
 }
 
+/// Whether anything below `dir` [is content](is_content).
+pub async fn has_content(reader: &Reader, dir: &Path) -> plait_client::Result<bool> {
+    let mut listing = reader.list(dir, true)?.resume(None, 1);
+    while let Some(stat) = Box::pin(listing.next()).await? {
+        if is_content(&stat) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+pub type Chunks = BoxStream<'static, plait_client::Result<Bytes>>;
+
 /// Starts to read an object, if there is one. A symbolic link stands for its target.
-pub async fn open(reader: &Reader, key: &Key, offset: u64, len: Option<u64>) -> Result<Option<Download>> {
+pub async fn open(
+    reader: &Reader,
+    key: &Key,
+    offset: u64,
+    len: Option<u64>,
+) -> Result<Option<(Object, Chunks)>> {
     let opened = match key.is_dir {
         true => reader
             .find(&key.path, Last::Follow)
@@ -42,15 +61,24 @@ pub async fn open(reader: &Reader, key: &Key, offset: u64, len: Option<u64>) -> 
             .map(|stat| Download { stat, chunks: Box::pin(futures::stream::empty()) }),
         false => reader.open(&key.path, offset, len).await,
     };
-    match opened {
-        Err(plait_client::Error::IsDirectory(_)) => Ok(None),
-        Err(error) if error.leads_nowhere() => Ok(None),
-        opened => Ok(Some(opened?).filter(|download| key.names(&download.stat))),
+    let Download { stat, chunks } = match opened {
+        Err(plait_client::Error::IsDirectory(_)) => return Ok(None),
+        Err(error) if error.leads_nowhere() => return Ok(None),
+        Ok(download) if !key.names(&download.stat) => return Ok(None),
+        opened => opened?,
+    };
+    if stat.path == key.path {
+        Ok(Some((stat.into(), chunks)))
+    } else if reader.is_fixed() {
+        let linked = Box::pin(reader.locate(&key.path, Last::Follow)).await?.linked;
+        Ok(Some((Object::from(stat).through_links(linked), chunks)))
+    } else {
+        Box::pin(open(&reader.fixed().await?, key, offset, len)).await
     }
 }
 
 pub async fn find(reader: &Reader, key: &Key) -> Result<Option<Object>> {
-    Ok(open(reader, key, 0, Some(0)).await?.map(|download| download.stat.into()))
+    Ok(open(reader, key, 0, Some(0)).await?.map(|(object, _)| object))
 }
 
 /// The record that a write of `key` is to replace or delete. A write below a link would hide that link.
@@ -70,20 +98,56 @@ fn dirs_above(key: &Key) -> impl Iterator<Item = Path> {
     ancestors(key.path.as_bytes()).filter_map(|dir| Path::file(dir).ok())
 }
 
-/// What orders a write with the key's conditional ones.
-pub enum Ordering<'a> {
-    Shared(SharedKey<'a>),
-    /// It locks the key alone, once these seem to hold.
-    Conditional(&'a Conditions),
+/// How a write holds its key. Plain writes of an object do not depend on each other.
+pub fn hold_for(key: &Key, conditions: &Conditions) -> (Path, Hold) {
+    let plain = if key.is_dir { Hold::Prompt } else { Hold::Shared };
+    (key.path.clone(), if conditions.bind_writes() { Hold::Exclusive } else { plain })
 }
 
-impl<'a> Ordering<'a> {
-    pub async fn of(writer: &'a WriteSession, key: &Key, conditions: &'a Conditions) -> Result<Self> {
-        match conditions.bind_writes() {
-            true => Ok(Self::Conditional(conditions)),
-            false => Ok(Self::Shared(writer.share(&key.path).await?)),
-        }
+/// The record that a put of `key` replaces, if the put may be made.
+pub async fn admit_put(
+    view: &Reader,
+    seen: &Seen,
+    (key, conditions): (&Key, &Conditions),
+) -> Result<Option<Stat>> {
+    let replaced = replaced_by(seen, key)?;
+    if conditions.bind_writes() {
+        conditions.check(Box::pin(find(view, key)).await?.as_ref())?;
+        // A link that leads nowhere is no object, and may be a program's lock.
+        ensure!(
+            replaced.is_none() || !conditions.wants_vacancy(),
+            PreconditionFailed,
+            "{:?} is taken",
+            key.path
+        );
     }
+    Ok(replaced.cloned())
+}
+
+/// Queues the put of `upload`. That of a folder spares an object of the same name that another site has put meanwhile.
+pub async fn start_put(
+    writer: &WriteSession,
+    upload: Upload,
+    key: &Key,
+    attrs: Attrs,
+    replaced: Option<Stat>,
+) -> plait_client::Result<Pending> {
+    match key.is_dir {
+        true => {
+            writer
+                .session
+                .start_change(&key.path, Change::set_dir(attrs, replaced.as_ref().map(|old| &old.meta)))
+                .await
+        }
+        false => upload.commit(&key.path, Write::Put(attrs)).await,
+    }
+}
+
+/// Waits for a write's acknowledgement.
+pub async fn written(start: impl Future<Output = plait_client::Result<Pending>>) -> Result<OrderKey> {
+    let pending = start.await?;
+    let key = pending.key();
+    Ok(pending.await.map(|()| key)?)
 }
 
 impl<'a> Bucket<'a> {
@@ -91,6 +155,10 @@ impl<'a> Bucket<'a> {
     pub async fn open(sessions: &'a Sessions, user: Arc<User>, name: &str) -> Result<Self> {
         let name = Container::try_from(name).map_err(|flaw| error!(InvalidBucketName, "{flaw}"))?;
         Ok(Self { reader: sessions.reading.get(&user, name.as_str()).await?, name, user, sessions })
+    }
+
+    pub fn site(&self) -> &str {
+        &self.user.config.site
     }
 
     /// Another bucket, as the same user sees it.
@@ -109,21 +177,20 @@ impl<'a> Bucket<'a> {
 
     /// For a request that has had a fresh view.
     pub async fn exists(&self) -> Result<bool> {
-        let tombstone = self.reader.latest().stat_many([tombstone()]).await?.pop().flatten();
-        self.exists_given(tombstone.is_some()).await
+        self.exists_given(&self.reader.latest(), self.has_tombstone().await?).await
     }
 
-    async fn exists_given(&self, has_tombstone: bool) -> Result<bool> {
-        if !has_tombstone {
-            return Ok(self.reader.was_written().await?);
+    pub async fn has_tombstone(&self) -> Result<bool> {
+        Ok(self.reader.latest().stat_many([tombstone()]).await?.pop().flatten().is_some())
+    }
+
+    async fn exists_given(&self, view: &Reader, has_tombstone: bool) -> Result<bool> {
+        match has_tombstone {
+            true => Ok(has_content(view, &Path::default()).await?),
+            false if self.reader.was_written().await? => Ok(true),
+            // The view may be a writer's, and the newer one.
+            false => Ok(view.session().was_written().await?),
         }
-        let mut listing = self.reader.latest().list("", true)?;
-        while let Some(stat) = Box::pin(listing.next()).await? {
-            if is_content(&stat) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     fn absent(&self) -> Error {
@@ -149,57 +216,47 @@ impl<'a> Bucket<'a> {
         self.lacks(error!(NoSuchKey, "there is no such key")).await
     }
 
-    /// Readies `writer` for changes to `keys`, if the bucket exists. It gives the records at and above them.
-    pub async fn prepare(&self, writer: &WriteSession, keys: &[&Key]) -> Result<Seen> {
-        let paths = keys.iter().flat_map(|key| dirs_above(key).chain([key.path.clone()]));
-        let paths = paths.chain([tombstone()]).collect();
-        let (seen, ()) = futures::try_join!(self.reader.look(paths), writer.catch_up())?;
-        let has_tombstone = seen.contains_key(&tombstone());
-        if !self.exists_given(has_tombstone).await? {
-            return Err(self.absent());
-        } else if has_tombstone {
-            // Otherwise the bucket would go with its last object.
-            Box::pin(writer.session.delete(tombstone())).await?;
+    /// The records at and above a key, if the bucket exists.
+    pub async fn look(&self, view: &Reader, key: &Key) -> Result<Seen> {
+        let seen = records(view, dirs_above(key).chain([key.path.clone(), tombstone()]).collect()).await?;
+        match self.exists_given(view, seen.contains_key(&tombstone())).await? {
+            true => Ok(seen),
+            false => Err(self.absent()),
         }
-        Ok(seen)
     }
 
     /// Makes the put that `start` queues, if the conditions hold. That is given the record which it replaces.
     pub async fn put<F: Future<Output = plait_client::Result<Pending>>>(
         &self,
         writer: &WriteSession,
-        (key, conditions): (&Key, &Conditions),
-        start: impl FnOnce(Option<&Stat>) -> F,
+        target @ (key, conditions): (&Key, &Conditions),
+        start: impl FnOnce(Option<Stat>) -> F,
     ) -> Result<OrderKey> {
-        let keys = [key];
-        let (seen, ordering) =
-            futures::try_join!(self.prepare(writer, &keys), Ordering::of(writer, key, conditions))?;
-        self.change(writer, (key, ordering), start(replaced_by(&seen, key)?)).await
+        let admit = |view, seen| async move { admit_put(&view, &seen, target).await };
+        self.change(writer, key, &[hold_for(key, conditions)], admit, |old| written(start(old))).await
     }
 
-    /// Makes a change for which `writer` is [prepared](Self::prepare), if the conditions hold, and publishes it.
-    pub async fn change(
+    /// A [change](WriteSession::change) of `key`, if the bucket exists. `decide` is given the records at and above that.
+    pub async fn change<S, T, D: Future<Output = Result<S>>, W: Future<Output = Result<T>>>(
         &self,
         writer: &WriteSession,
-        (key, ordering): (&Key, Ordering<'_>),
-        start: impl Future<Output = plait_client::Result<Pending>>,
-    ) -> Result<OrderKey> {
-        let write = Box::pin(async {
-            let pending = start.await?;
-            let written = pending.key();
-            pending.await.map(|()| written)
-        });
-        let conditions = match ordering {
-            Ordering::Shared(shared) => return Ok(shared.publish(write).await?),
-            Ordering::Conditional(conditions) => conditions,
+        key: &Key,
+        names: &[(Path, Hold)],
+        decide: impl Fn(Reader, Seen) -> D,
+        write: impl FnOnce(S) -> W,
+    ) -> Result<T> {
+        let decide = &decide;
+        let look = |view| async move {
+            let seen = self.look(&view, key).await?;
+            Ok((seen.contains_key(&tombstone()), decide(view, seen).await?))
         };
-        let check = async |reader: Reader| conditions.check(find(&reader, key).await?.as_ref());
-        // Most losers so need no lock.
-        Box::pin(check(self.reader.latest())).await?;
-        let checked = async {
-            check(writer.session.latest()).await?;
-            Ok(write.await?)
+        let write = |(has_tombstone, decided)| async move {
+            if has_tombstone {
+                // Otherwise the bucket would go with its last object.
+                Box::pin(writer.session.delete(tombstone())).await?;
+            }
+            write(decided).await
         };
-        Box::pin(writer.exclusively(std::slice::from_ref(&key.path), checked)).await
+        writer.change(names, look, write).await
     }
 }

@@ -61,6 +61,11 @@ impl Conditions {
         self.matches.is_some() || self.none_matches.is_some()
     }
 
+    /// Whether a write may replace nothing.
+    pub fn wants_vacancy(&self) -> bool {
+        self.none_matches.iter().flat_map(|list| list.split(',')).any(|tag| tag.trim() == "*")
+    }
+
     /// False if the client has this version already.
     pub fn admit_read(&self, object: &Object) -> Result<bool> {
         let holds = match (&self.matches, &self.unmodified_since) {

@@ -6,15 +6,19 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use plait_client::{Error, Kind, Last, Listing, Path, Reader, Result, Stat};
-use plait_model::limits;
 use plait_model::path::ancestors;
+use plait_model::{OrderKey, limits};
 
+use crate::bucket::has_content;
 use crate::key::{RESERVED, is_marker};
 use crate::object::Object;
 
 /// Entries to ask for where most of them may be passed over.
 const SHORT_PAGE: usize = 128;
+/// How many directories are looked into at once.
+const AT_ONCE: usize = 64;
 /// A few links can lead to one empty directory in billions of ways.
 const MOST_LINKS_BETWEEN_KEYS: usize = 10_000;
 
@@ -48,7 +52,7 @@ pub async fn page(reader: &Reader, query: &Query<'_>) -> Result<Page> {
     let dir = query.prefix.rsplit_once('/').map_or(Ok(Path::default()), |(dir, _)| Path::file(dir));
     let (Ok(dir), 1..) = (dir, query.most) else { return Ok(page) };
     let mut keys = Walk::open(reader.fixed().await?, dir, query).await?;
-    while let Some((key, stat)) = keys.next().await? {
+    while let Some((key, object)) = keys.next().await? {
         let is_reserved = key.starts_with(RESERVED);
         let group = if is_reserved { Some(RESERVED) } else { query.group(&key) };
         if let Some(group) = group {
@@ -62,7 +66,7 @@ pub async fn page(reader: &Reader, query: &Query<'_>) -> Result<Page> {
         }
         match group {
             Some(group) => page.prefixes.push(group.into()),
-            None => page.objects.push((key, stat.into())),
+            None => page.objects.push((key, object)),
         }
     }
     Ok(page)
@@ -79,16 +83,17 @@ impl Walk {
     async fn open(view: Reader, dir: Path, query: &Query<'_>) -> Result<Self> {
         let Query { prefix, delimiter, after, most } = *query;
         let from = [after.as_bytes(), &[0]].concat().max(prefix.into());
-        let open = |real, trail| {
-            let scope =
-                Scope { dir: dir.clone(), real, trail, prefix: prefix.into(), is_flat: delimiter == "/" };
+        let open = |real, trail, linked| {
+            let (prefix, is_flat) = (prefix.into(), delimiter == "/");
+            let scope = Scope { dir: dir.clone(), real, trail, linked, prefix, is_flat };
             Keys::open(view.clone(), scope, from.clone(), most)
         };
         let found = view.find_many((!dir.is_root()).then_some(&dir), Last::Follow);
-        let (mut keys, found) = futures::try_join!(open(dir.clone(), Vec::new()), found)?;
+        let (mut keys, found) = futures::try_join!(open(dir.clone(), Vec::new(), None), found)?;
         if let Some(target) = found.into_iter().flatten().find(|it| it.is_dir() && it.path != dir) {
             let above = view.find_many(Vec::from_iter(ancestors(dir.as_bytes())), Last::Follow).await?;
-            keys = open(target.path, above.into_iter().flatten().map(|it| it.path).collect()).await?;
+            let linked = view.locate(&dir, Last::Follow).await?.linked;
+            keys = open(target.path, above.into_iter().flatten().map(|it| it.path).collect(), linked).await?;
         }
         Ok(Self { levels: vec![keys], most })
     }
@@ -99,12 +104,12 @@ impl Walk {
         self.levels.last_mut().map_or(Ok(()), |keys| keys.skip(group))
     }
 
-    async fn next(&mut self) -> Result<Option<(String, Stat)>> {
+    async fn next(&mut self) -> Result<Option<(String, Object)>> {
         let mut links = 0;
         while let Some(keys) = self.levels.last_mut() {
             match keys.next().await? {
                 None => drop(self.levels.pop()),
-                Some((key, Entry { path, stat, link: Some(link) })) if !keys.scope.is_flat => {
+                Some((key, Entry { path, stat, link: Some(link), linked })) if !keys.scope.is_flat => {
                     links += 1;
                     if links > MOST_LINKS_BETWEEN_KEYS {
                         return Err(Error::Invalid(format!(
@@ -114,11 +119,14 @@ impl Walk {
                     let from = keys.from.clone().max(key.clone().into());
                     keys.skip(&key)?;
                     let trail = keys.scope.trail.iter().cloned().chain([link]).collect();
-                    let scope = Scope { dir: path, real: stat.path, trail, prefix: key, is_flat: false };
+                    let scope =
+                        Scope { dir: path, real: stat.path, trail, linked, prefix: key, is_flat: false };
                     let below = Keys::open(keys.view.clone(), scope, from, self.most.min(SHORT_PAGE)).await?;
                     self.levels.push(below);
                 }
-                Some((key, entry)) => return Ok(Some((key, entry.stat))),
+                Some((key, entry)) => {
+                    return Ok(Some((key, Object::from(entry.stat).through_links(entry.linked))));
+                }
             }
         }
         Ok(None)
@@ -133,6 +141,8 @@ struct Scope {
     real: Path,
     /// The real paths from which the walk came here.
     trail: Vec<Path>,
+    /// The last change to a link on the way here.
+    linked: Option<OrderKey>,
     prefix: String,
     /// Each subdirectory stands for all that is below it.
     is_flat: bool,
@@ -145,6 +155,7 @@ struct Entry {
     stat: Stat,
     /// Its real path, if it is a link to a directory.
     link: Option<Path>,
+    linked: Option<OrderKey>,
 }
 
 /// The keys and the links to directories in a scope.
@@ -269,16 +280,32 @@ impl Keys {
     }
 }
 
+/// As in S3, a common prefix goes with its last key. Clients could otherwise never delete a tree that a mount has made.
+/// A directory that has never had an entry is listed.
+async fn is_listed(view: &Reader, stat: &Stat) -> Result<bool> {
+    if !stat.is_dir() || is_marker(stat) || has_content(view, &stat.path).await? {
+        return Ok(true);
+    }
+    let made = stat.lineage.born.unwrap_or_default().time;
+    Ok(view.entry_times(vec![stat.path.clone()]).await?.iter().all(|entries| entries.changed < made))
+}
+
 impl Scope {
     /// The regular files and directories among `stats`, and those that its links lead to.
     async fn resolve(&self, view: &Reader, stats: Vec<Stat>) -> Result<Vec<Entry>> {
         let links = stats.iter().filter(|stat| stat.kind == Kind::Symlink);
         let links: Vec<_> = links.map(|link| link.path.clone()).collect();
-        let targets = if links.is_empty() { Vec::new() } else { view.find_many(links, Last::Follow).await? };
+        let targets = if links.is_empty() { Vec::new() } else { view.follow_each(&links).await? };
         let mut targets = targets.into_iter();
         let entry = |stat: Stat| {
             let own = stat.path.clone();
-            let stat = if stat.kind == Kind::Symlink { targets.next()?.ok()? } else { stat };
+            let (stat, linked) = match stat.kind {
+                Kind::Symlink => targets
+                    .next()?
+                    .ok()
+                    .and_then(|place| Some((place.stat?, place.linked.max(self.linked))))?,
+                _ => (stat, self.linked),
+            };
             let link = (stat.is_dir() && stat.path != own).then(|| own.clone());
             let leads_back = |to: &Path| *to == stat.path || to.below(&stat.path).is_some();
             let is_loop = link.is_some() && self.trail.iter().chain(&link).any(leads_back);
@@ -286,8 +313,23 @@ impl Scope {
                 true => own,
                 false => Path::file(rebased(own.as_bytes(), &self.real, &self.dir)?).ok()?,
             };
-            (stat.kind == Kind::File || (stat.is_dir() && !is_loop)).then_some(Entry { path, stat, link })
+            (stat.kind == Kind::File || (stat.is_dir() && !is_loop)).then_some(Entry {
+                path,
+                stat,
+                link,
+                linked,
+            })
         };
-        Ok(stats.into_iter().filter_map(entry).collect())
+        let entries: Vec<_> = stats.into_iter().filter_map(entry).collect();
+        if !self.is_flat {
+            return Ok(entries);
+        }
+        let asking: Vec<_> = entries.iter().map(|entry| is_listed(view, &entry.stat)).collect();
+        let are_listed: Vec<_> = stream::iter(asking).buffered(AT_ONCE).try_collect().await?;
+        Ok(entries
+            .into_iter()
+            .zip(are_listed)
+            .filter_map(|(entry, is_listed)| is_listed.then_some(entry))
+            .collect())
     }
 }

@@ -4,6 +4,8 @@ use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use plait_client::{Attrs, Kind, Meta, Stat};
+use plait_model::{OrderKey, Time, path};
+use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{ETag, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,11 @@ use crate::checksum::Checksum;
 
 /// An object whose parts change in size more often than this cannot be read by a part's number.
 const MOST_RUNS: usize = 32;
+
+/// The user metadata in which rclone keeps a file's mtime, and rclone and s3cmd its MD5. They trust those, since in S3
+/// no bytes change under an object's metadata.
+const CLIENTS_MTIME: &str = "mtime";
+const CLIENTS_CHECKSUMS: [&str; 2] = ["md5chksum", "s3cmd-attrs"];
 
 /// What was computed from an object's bytes as they came. It is stored, as JSON, in the file's [`Stat::digests`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -47,20 +54,66 @@ impl Digests {
 pub struct Object {
     pub stat: Stat,
     pub digests: Digests,
+    /// The last change to a link on the key's way, if there is one.
+    linked: Option<OrderKey>,
 }
 
 impl From<Stat> for Object {
-    /// Bytes that S3 did not write are named by the operations that made them. The `-1` tells clients that this is no MD5.
+    /// Bytes that S3 did not write are named by their path and the operations that made them, since one operation can put
+    /// many files. The `-1` tells clients that this is no MD5.
     fn from(stat: Stat) -> Self {
         let stored = stat.digests.as_deref().and_then(|text| serde_json::from_str(text).ok());
-        let etag = || format!("{:016x}{:016x}-1", stat.lineage.digest, stat.size);
-        Self { digests: stored.unwrap_or_else(|| Digests { etag: etag(), ..Digests::default() }), stat }
+        let etag = || {
+            format!("{:016x}{:016x}-1", stat.lineage.digest ^ path::hash("", stat.path.as_bytes()), stat.size)
+        };
+        Self {
+            digests: stored.unwrap_or_else(|| Digests { etag: etag(), ..Digests::default() }),
+            stat,
+            linked: None,
+        }
     }
 }
 
 impl Object {
+    /// As a key shows it that leads through links. That has an ETag and a time of its own: a client that took it for a
+    /// copy of the file would move the file there by deleting it.
+    pub fn through_links(mut self, linked: Option<OrderKey>) -> Self {
+        if linked.is_some() {
+            let (etag, mut md5) = (&self.digests.etag, Md5::new());
+            md5.update(etag.as_bytes());
+            let parts = etag.split_once('-').map_or("1", |(_, parts)| parts);
+            self.digests.etag = format!("{}-{parts}", hex::encode(md5.finalize()));
+        }
+        Self { linked, ..self }
+    }
+
+    /// When its key last changed. Unlike an mtime, that never goes back when other bytes take the key.
+    fn changed(&self) -> Time {
+        self.stat.last.max(self.linked).unwrap_or_default().time
+    }
+
     pub fn modified(&self) -> Timestamp {
-        timestamp(self.stat.mtime.max(0) as u64)
+        timestamp(self.changed())
+    }
+
+    /// Its metadata, less what a client has stored about other bytes.
+    pub fn into_meta(self) -> Meta {
+        let mtime = match self.linked {
+            // No file has this time.
+            Some(_) => Some(self.changed() + 1),
+            None if self.stat.digests.is_some() => return self.stat.meta,
+            None => self
+                .stat
+                .meta
+                .get(CLIENTS_MTIME)
+                .and_then(|it| it.parse::<f64>().ok())
+                .map(|_| self.stat.mtime.max(0) as u64),
+        };
+        let mut meta = self.stat.meta;
+        meta.retain(|name, _| !CLIENTS_CHECKSUMS.contains(&name.as_str()));
+        let seconds = |time: Duration| format!("{}.{:09}", time.as_secs(), time.subsec_nanos());
+        meta.extend(mtime.map(|time| (CLIENTS_MTIME.into(), seconds(Duration::from_nanos(time)))));
+        meta
     }
 
     /// Where each of its parts lies, unless that was not kept. An object that was put whole has one.

@@ -1,16 +1,19 @@
 //! The sessions that one thread keeps open for its users, and the steps that make their requests consistent.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use plait_client::{Claim, Options, Path, Reader, Result, Session, Stat};
+use plait_client::{Hold, Options, Path, Reader, Result, Session, Stat};
 use plait_model::access::KeyId;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use plait_model::path::ancestors;
+use s3s::S3ErrorCode;
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::batcher::Batcher;
+use crate::error;
 use crate::users::User;
 
 /// A request can wait twice for this long, and clients give up after a minute.
@@ -19,17 +22,16 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 pub const IDLE: Duration = Duration::from_secs(60);
 /// In each pool.
 const MOST_SESSIONS: usize = 1024;
-/// The keys that one session shares at once. It may hold 8,192 locks of that kind.
-const MOST_SHARED: usize = 4096;
+/// The names and directories that one session claims at once. It may hold 8,192 locks of each kind.
+const MOST_CLAIMED: usize = 4096;
 
 /// The records that a look found.
-pub type Seen = Arc<HashMap<Path, Stat>>;
+pub type Seen = HashMap<Path, Stat>;
 
 /// A session that never writes, so it shows only what is published.
 pub struct ReadSession {
     session: Session,
     refreshes: Batcher<(), ()>,
-    looks: Batcher<Vec<Path>, Seen>,
     was_written: AtomicBool,
 }
 
@@ -37,40 +39,14 @@ pub struct WriteSession {
     pub session: Session,
     catch_ups: Batcher<(), ()>,
     publications: Batcher<(), ()>,
-    shares: Arc<Semaphore>,
-}
-
-/// The lock of a write without a condition. While it lasts, no conditional write looks at the key.
-pub struct SharedKey<'a> {
-    writer: &'a WriteSession,
-    held: Option<(Claim, OwnedSemaphorePermit)>,
-    is_unpublished: bool,
-}
-
-impl SharedKey<'_> {
-    /// Runs `write` and publishes it. That fails if the lock was lost, since a conditional write may then have missed it.
-    pub async fn publish<T>(mut self, write: impl Future<Output = Result<T>>) -> Result<T> {
-        self.is_unpublished = true;
-        let written = write.await?;
-        self.writer.publish().await?;
-        let (claim, _turn) = self.held.take().expect("only its end takes it");
-        claim.release_acknowledged().await.map(|()| written)
-    }
-}
-
-impl Drop for SharedKey<'_> {
-    /// A write whose client has gone can still take effect.
-    fn drop(&mut self) {
-        if let Some(held) = self.held.take().filter(|_| self.is_unpublished) {
-            let session = self.writer.session.clone();
-            tokio::spawn(async move { drop((session.publish().await, held)) });
-        }
-    }
+    barriers: Batcher<(), ()>,
+    claims: Semaphore,
 }
 
 /// The records at these paths, at one view. A directory that exists only through its files has none.
-pub async fn records(reader: &Reader, paths: Vec<Path>) -> Result<impl Iterator<Item = Stat> + use<>> {
-    Ok(reader.read_many(paths, 0, Some(0)).await?.into_iter().flatten().map(|content| content.stat))
+pub async fn records(reader: &Reader, paths: Vec<Path>) -> Result<Seen> {
+    let found = reader.read_many(paths, 0, Some(0)).await?.into_iter().flatten();
+    Ok(found.map(|content| (content.stat.path.clone(), content.stat)).collect())
 }
 
 fn batched<I, O, F>(session: &Session, at_once: usize, call: fn(Session, Vec<I>) -> F) -> Batcher<I, O>
@@ -86,13 +62,7 @@ where
 impl From<Session> for ReadSession {
     fn from(session: Session) -> Self {
         let refreshes = batched(&session, 1, |session, _| async move { session.refresh().await });
-        let looks = batched(&session, 1, |session, paths: Vec<Vec<Path>>| async move {
-            let paths: HashSet<_> = paths.into_iter().flatten().collect();
-            session.refresh().await?;
-            let found = records(&session.latest(), paths.into_iter().collect()).await?;
-            Ok(Arc::new(found.map(|stat| (stat.path.clone(), stat)).collect()))
-        });
-        Self { session, refreshes, looks, was_written: false.into() }
+        Self { session, refreshes, was_written: false.into() }
     }
 }
 
@@ -105,11 +75,6 @@ impl ReadSession {
     /// For a request that has had a fresh view already.
     pub fn latest(&self) -> Reader {
         self.session.latest()
-    }
-
-    /// The [`records`] at a fresh view. Other requests' may be among them.
-    pub async fn look(&self, paths: Vec<Path>) -> Result<Seen> {
-        self.looks.call(paths).await
     }
 
     pub async fn was_written(&self) -> Result<bool> {
@@ -129,7 +94,12 @@ impl From<Session> for WriteSession {
             session: session.awaited(),
             catch_ups,
             publications,
-            shares: Semaphore::new(MOST_SHARED).into(),
+            barriers: batched(
+                &session,
+                1,
+                |session, _| async move { session.await_tree(&Path::default()).await },
+            ),
+            claims: Semaphore::new(MOST_CLAIMED),
         }
     }
 }
@@ -145,24 +115,54 @@ impl WriteSession {
         self.publications.call(()).await
     }
 
-    /// Later writes sort after the key's conditional writes so far.
-    pub async fn share(&self, key: &Path) -> Result<SharedKey<'_>> {
-        let turn = self.shares.clone().acquire_owned().await.expect("nothing closes it");
-        let claim = Box::pin(self.session.share_path(key)).await?;
-        Ok(SharedKey { writer: self, held: Some((claim, turn)), is_unpublished: false })
-    }
-
-    /// Catches up, runs `work` and publishes, while nobody else at the site can claim or share any of `names`.
-    pub async fn exclusively<T, E: From<plait_client::Error>>(
+    /// Makes a `write` that depends on a `look`, under a claim of `names`, and publishes it. The look has all that the site
+    /// has published. Unless it only shares the names, it also has every write that had returned there.
+    pub async fn change<S, T, L, W>(
         &self,
-        names: &[Path],
-        work: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, E> {
-        let claim = self.session.claim_names(names).await?;
-        self.catch_up().await?;
-        let outcome = work.await;
-        futures::try_join!(claim.release_acknowledged(), self.publish())?;
-        outcome
+        names: &[(Path, Hold)],
+        look: impl Fn(Reader) -> L,
+        write: impl FnOnce(S) -> W,
+    ) -> error::Result<T>
+    where
+        L: Future<Output = error::Result<S>>,
+        W: Future<Output = error::Result<T>>,
+    {
+        let locks: usize = names.iter().map(|(name, _)| 1 + ancestors(name.as_bytes()).count()).sum();
+        let _turn = self.claims.acquire_many(locks as u32).await.expect("nothing closes it");
+        if names.iter().any(|&(_, hold)| hold != Hold::Shared) {
+            self.barriers.call(()).await?;
+        }
+        let (unmet, look) = (&Mutex::new(None), &look);
+        let caught_up = |view| async move {
+            self.catch_up().await?;
+            match look(view).await {
+                // Most losers so need no lock.
+                Err(error) if *error.0.code() == S3ErrorCode::PreconditionFailed => {
+                    *unmet.lock() = Some(error);
+                    Err(plait_client::Error::Exists(Path::default()))
+                }
+                found => Ok(found),
+            }
+        };
+        let (claim, found) = match Box::pin(self.session.claim_and_look(names, caught_up)).await {
+            Ok(claimed) => claimed,
+            Err(error) => {
+                let unmet = unmet.lock().take().ok_or(error)?;
+                return self.publish().await.map_err(Into::into).and(Err(unmet));
+            }
+        };
+        match found {
+            Ok(found) => {
+                // After a failure the claim lasts until the write is settled, since that can still take effect.
+                let written = Box::pin(write(found)).await?;
+                futures::try_join!(claim.release_unbroken(), self.publish())?;
+                Ok(written)
+            }
+            Err(error) => {
+                drop(claim);
+                self.publish().await.map_err(Into::into).and(Err(error))
+            }
+        }
     }
 }
 

@@ -1,17 +1,17 @@
-//! Frees abandoned multipart uploads. Every endpoint does so in all buckets that one of its users may write.
+//! Frees its site's abandoned multipart uploads. Every endpoint does so in all buckets that one of its users may write.
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_client::Reader;
+use plait_client::{Reader, Stat};
 use plait_model::access::Right;
 
 use crate::bucket::Bucket;
 use crate::calls::containers;
 use crate::error::Result;
 use crate::sessions::Sessions;
-use crate::uploads::{UploadId, parts_dir, uploads_dir};
+use crate::uploads::{UploadId, parts_dir, site_of, uploads_dir};
 use crate::users::Users;
 
 pub async fn run(sessions: Arc<Sessions>, users: Users, abandon_after: Duration) {
@@ -42,19 +42,33 @@ async fn sweep(bucket: &Bucket<'_>, abandon_after: Duration) -> Result<()> {
         ids.extend(entries.iter().filter_map(|entry| UploadId::at(&entry.path)));
     }
     for id in &ids {
-        if is_abandoned(&reader, id, abandon_after).await? {
-            let writer = bucket.writer(0).await?;
-            writer.exclusively(&[id.record()], id.delete(&writer)).await?;
-            tracing::info!(bucket = %bucket.name, upload = id.as_str(), "aborted an abandoned upload");
+        let is_abandoned = |view| async move { is_abandoned(&view, bucket.site(), id, abandon_after).await };
+        if is_abandoned(reader.clone()).await? {
+            let writer = &bucket.writer(0).await?;
+            let abort = |is_abandoned| async move {
+                if is_abandoned {
+                    id.delete(writer).await?;
+                    tracing::info!(bucket = %bucket.name, upload = id.as_str(), "aborted an abandoned upload");
+                }
+                Ok(())
+            };
+            writer.change(&[id.claim()], is_abandoned, abort).await?;
         }
     }
     Ok(())
 }
 
-/// Every part follows from its upload's record. So parts without one came as the upload ended.
-async fn is_abandoned(reader: &Reader, id: &UploadId, abandon_after: Duration) -> Result<bool> {
+/// Only the site that took an upload's last part can tell that no more are coming. Every part follows from its upload's
+/// record, so parts without one came as the upload ended.
+async fn is_abandoned(reader: &Reader, site: &str, id: &UploadId, abandon_after: Duration) -> Result<bool> {
     let Some(record) = reader.stat_many([id.record()]).await?.pop().flatten() else { return Ok(true) };
     let now = Duration::from_nanos(reader.session().site_time().await?);
-    let is_old = |mtime: i64| now.saturating_sub(Duration::from_nanos(mtime.max(0) as u64)) > abandon_after;
-    Ok(is_old(record.mtime) && id.parts(reader).await?.values().all(|part| is_old(part.stat.mtime)))
+    let is_old =
+        |file: &Stat| now.saturating_sub(Duration::from_nanos(file.mtime.max(0) as u64)) > abandon_after;
+    if !is_old(&record) {
+        return Ok(false);
+    }
+    let parts = id.parts(reader).await?;
+    let last = parts.values().map(|part| &part.stat).max_by_key(|part| part.mtime).unwrap_or(&record);
+    Ok(is_old(last) && site_of(last) == Some(site))
 }

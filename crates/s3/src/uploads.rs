@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use plait_client::{Meta, Path, Reader, Stat};
+use plait_client::{Hold, Meta, Path, Reader, Stat};
 use plait_model::{Change, Time};
 
 use crate::checksum::Algorithm;
@@ -20,6 +20,18 @@ pub const MOST_PARTS: i32 = 10_000;
 const KEY: &str = "Key";
 const ALGORITHM: &str = "Checksum-Algorithm";
 const OF_BYTES: &str = "Full-Object-Checksum";
+/// Each part has this one too.
+const SITE: &str = "Site";
+
+/// The metadata of a part.
+pub fn written_at(site: &str) -> Meta {
+    [(SITE.into(), site.into())].into()
+}
+
+/// Where an upload's record or part was written, unless that was before 0.13.0.
+pub fn site_of(file: &Stat) -> Option<&str> {
+    file.meta.get(SITE).map(String::as_str)
+}
 
 pub fn uploads_dir() -> Path {
     reserved_path("uploads")
@@ -60,7 +72,11 @@ impl UploadId {
         &self.0
     }
 
-    /// Whoever completes or aborts the upload claims this name.
+    /// For whoever completes or aborts the upload.
+    pub fn claim(&self) -> (Path, Hold) {
+        (self.record(), Hold::Exclusive)
+    }
+
     pub fn record(&self) -> Path {
         reserved_path(&format!("uploads/{}", self.0))
     }
@@ -105,11 +121,13 @@ pub struct Upload {
 impl Upload {
     pub fn from_record(Stat { mut meta, .. }: Stat) -> Option<Self> {
         let algorithm = meta.remove(ALGORITHM).and_then(|name| Algorithm::parse(&name).ok());
+        meta.remove(SITE);
         Some(Self { key: meta.remove(KEY)?, algorithm, is_of_bytes: meta.remove(OF_BYTES).is_some(), meta })
     }
 
-    pub fn into_record(self) -> Meta {
+    pub fn into_record(self, site: &str) -> Meta {
         let mut meta = self.meta;
+        meta.extend(written_at(site));
         meta.insert(KEY.into(), self.key);
         meta.extend(self.algorithm.map(|algorithm| (ALGORITHM.into(), algorithm.name().as_str().into())));
         meta.extend(self.is_of_bytes.then(|| (OF_BYTES.into(), "true".into())));

@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use parking_lot::{Mutex, RwLock};
 use plait_client::ClientConfig;
 use plait_model::access::{KeyId, Terms};
+use rustix::io::Errno;
 use s3s::S3Result;
 use s3s::auth::{S3Auth, SecretKey};
 
@@ -68,6 +69,12 @@ impl UserFiles {
     }
 }
 
+/// Whether the process lacked descriptors or memory, which says nothing about the users.
+fn is_shortage(error: &anyhow::Error) -> bool {
+    let errno = error.downcast_ref().and_then(Errno::from_io_error);
+    matches!(errno, Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
 struct Files {
     source: UserFiles,
     loaded: Vec<Version>,
@@ -88,10 +95,17 @@ impl Users {
         users.reload()?.into_iter().next().map_or(Ok(users), Err)
     }
 
-    /// Reads the files again if any has changed. It leaves out the unusable ones, and returns why.
+    /// Reads the files again if any has changed. It leaves out the unusable ones, or all if their directory is, and returns why.
     pub fn reload(&self) -> anyhow::Result<Vec<anyhow::Error>> {
         let mut files = self.files.lock();
-        let (versions, mut users, mut flaws) = (files.source.versions()?, HashMap::new(), Vec::new());
+        let (mut users, mut flaws) = (HashMap::new(), Vec::new());
+        let versions = files.source.versions().or_else(|error| match is_shortage(&error) {
+            true => Err(error),
+            false => {
+                flaws.push(error);
+                Ok(Vec::new())
+            }
+        })?;
         if versions == files.loaded {
             return Ok(flaws);
         }

@@ -8,14 +8,14 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path as LocalPath, PathBuf};
 
-use plait_client::{Attrs, Kind, Path, Reader, Session};
+use plait_client::{Path, Reader, Session};
 use plait_model::path::ancestors;
 use plait_model::{Change, limits};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::batch::blocking;
 use crate::destination::{mode_of, must_be_opened};
-use crate::{Error, Result};
+use crate::{Error, Result, mounts};
 
 /// How many local entries are judged at a time.
 const STRIDE: usize = 1024;
@@ -76,6 +76,9 @@ fn has_dir(root: &LocalPath, name: &LocalPath) -> Result<Option<bool>> {
 
 /// Goes by one view, so a file that is created meanwhile stays.
 pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -> Result<()> {
+    if let Source::Local(root) = source {
+        mounts::refuse_overlap(root, session.container(), top)?;
+    }
     let name = |path: &Path| OsStr::from_bytes(path.below(top).unwrap_or_default()).into();
     let dirs_above = |path: &Path| -> Vec<_> {
         let above = ancestors(path.as_bytes()).take_while(|dir| dir.len() >= top.as_bytes().len());
@@ -115,12 +118,8 @@ pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -
     let mut changes = Vec::new();
     for dir in kept {
         // The copy is no more open than what it replaces, so the default mode would stay.
-        let attrs = Attrs {
-            kind: Kind::Directory,
-            mode: Some(source.mode_of(name(&dir)).await?),
-            ..Attrs::default()
-        };
-        changes.push((dir, Change::Put { attrs, pieces: Vec::new() }));
+        let mode = Some(source.mode_of(name(&dir)).await?);
+        changes.push((dir, Change::SetDir { mode, mtime: None, meta: Default::default() }));
     }
     changes.extend(extras.into_iter().chain(gone).map(|path| (path, Change::Delete)));
     for changes in changes.chunks(limits::PAGE) {

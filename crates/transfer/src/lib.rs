@@ -13,6 +13,7 @@ mod extras;
 mod lists;
 mod merge;
 mod metadata;
+mod mounts;
 mod partials;
 mod progress;
 mod remote;

@@ -6,7 +6,10 @@
 use std::collections::{BTreeMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use plait_client::{Attrs, Bytes, Error, Kind, Last, Place, Purpose, Reader, Result, Session, Write};
+use plait_client::{
+    Attrs, Bytes, Claim, Error, Hold, Kind, Last, Place, Purpose, Reader, Result, Session, Stat, Write,
+};
+use plait_model::Change;
 use plait_model::path::ancestors;
 
 /// How many requests are under way at once.
@@ -31,9 +34,9 @@ pub async fn read_ranges(view: &Reader, ranges: &[(&[u8], u64, Option<u64>)]) ->
 /// Whether it did.
 pub async fn save_all(session: &Session, entries: Vec<(Bytes, Attrs, Bytes)>) -> Result<bool> {
     let targets: Vec<_> = entries.iter().map(|(name, attrs, _)| (&name[..], attrs.kind)).collect();
-    let Some(places) = places(session, &targets).await? else { return Ok(false) };
+    let Some((claim, places)) = places(session, &targets).await? else { return Ok(false) };
     let puts = places.into_iter().zip(entries).map(|(place, (_, attrs, data))| (place, attrs, data));
-    put_all(session, puts.collect()).await.map(|()| true)
+    release_after(claim, put_all(session, puts.collect()).await.map(|()| true)).await
 }
 
 /// Copies what each source leads to, in any order. For a directory it only makes one. Whether it did.
@@ -41,7 +44,11 @@ pub async fn copy_all(session: &Session, sources: &[&[u8]], targets: &[&[u8]]) -
     let found = unless_refused(session.latest().find_many(sources, Last::Follow).await)?;
     let Some(Ok(sources)) = found.map(Result::<Vec<_>>::from_iter) else { return Ok(false) };
     let targets: Vec<_> = targets.iter().zip(&sources).map(|(&name, source)| (name, source.kind)).collect();
-    let Some(places) = places(session, &targets).await? else { return Ok(false) };
+    let Some((claim, places)) = places(session, &targets).await? else { return Ok(false) };
+    release_after(claim, copy_to(session, sources, places).await).await
+}
+
+async fn copy_to(session: &Session, sources: Vec<Stat>, places: Vec<Place>) -> Result<bool> {
     let read: HashSet<_> = sources.iter().map(|source| &source.path).collect();
     if places.iter().any(|place| read.contains(&place.path)) {
         return Ok(false);
@@ -60,14 +67,24 @@ pub async fn copy_all(session: &Session, sources: &[&[u8]], targets: &[&[u8]]) -
 async fn put_all(session: &Session, puts: Vec<(Place, Attrs, Bytes)>) -> Result<()> {
     let (session, mut queued) = (session.in_order(), Vec::new());
     for (place, attrs, data) in puts {
-        if !place.is_dir() {
+        if attrs.kind != Kind::Directory {
             queued.push(session.start(&place.path, Write::Put(place.narrow(attrs)), data).await?);
+        } else if place.stat.is_none() {
+            queued.push(session.start_change(&place.path, Change::set_dir(attrs, None)).await?);
         }
     }
     for pending in queued {
         pending.await?;
     }
     Ok(())
+}
+
+/// The writes stand whatever has become of their claim.
+async fn release_after<T>(claim: Claim, outcome: Result<T>) -> Result<T> {
+    match outcome {
+        Ok(done) => claim.release_acknowledged().await.or(Ok(())).map(|()| done),
+        Err(error) => Err(claim.give_up(error).await),
+    }
 }
 
 fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
@@ -78,21 +95,17 @@ fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
     }
 }
 
-/// Where each belongs. `None` if one is refused, or if a file among them is in another's way.
-async fn places(session: &Session, targets: &[(&[u8], Kind)]) -> Result<Option<Vec<Place>>> {
-    let [dirs, files] = [true, false].map(|are_dirs| {
-        Vec::from_iter(
-            targets.iter().filter(|it| (it.1 == Kind::Directory) == are_dirs).map(|it| it.0.to_vec()),
-        )
-    });
-    let found =
-        futures::try_join!(session.places(dirs, Purpose::Directory), session.places(files, Purpose::File));
-    let Some((dirs, files)) = unless_refused(found)? else { return Ok(None) };
-    let taken: HashSet<_> = files.iter().map(|file| file.path.as_bytes()).collect();
+/// Where each belongs, under a claim. `None` if one is refused, or if a file among them is in another's way.
+async fn places(session: &Session, targets: &[(&[u8], Kind)]) -> Result<Option<(Claim, Vec<Place>)>> {
+    let purpose = |kind| if kind == Kind::Directory { Purpose::Directory } else { Purpose::File };
+    let wanted = Vec::from_iter(targets.iter().map(|&(name, kind)| (name, purpose(kind), Hold::Shared)));
+    let Some((claim, places)) = unless_refused(session.claim_places(&wanted).await)? else { return Ok(None) };
+    let (dirs, files): (Vec<_>, Vec<_>) =
+        places.iter().zip(targets).partition(|(_, it)| it.1 == Kind::Directory);
+    let taken: HashSet<_> = files.iter().map(|(file, _)| file.path.as_bytes()).collect();
     let is_blocked = |dir: &[u8]| ancestors(dir).chain([dir]).any(|path| taken.contains(path));
-    if taken.len() < files.len() || dirs.iter().any(|dir| is_blocked(dir.path.as_bytes())) {
-        return Ok(None);
+    if taken.len() < files.len() || dirs.iter().any(|(dir, _)| is_blocked(dir.path.as_bytes())) {
+        return release_after(claim, Ok(None)).await;
     }
-    let (mut dirs, mut files) = (dirs.into_iter(), files.into_iter());
-    Ok(targets.iter().map(|it| if it.1 == Kind::Directory { dirs.next() } else { files.next() }).collect())
+    Ok(Some((claim, places)))
 }

@@ -5,7 +5,9 @@
 use std::sync::Mutex;
 
 use futures::Stream;
-use plait_client::{Attrs, Bytes, Error, Kind, Last, Path, Place, Purpose, Session, Stat, Write};
+use plait_client::{
+    Attrs, Bytes, Error, Hold, Kind, Last, Path, Place, Purpose, Session, Stat, Upload, Write,
+};
 use plait_model::{Change, limits};
 
 use crate::extras::{self, Source};
@@ -15,7 +17,14 @@ use crate::{Compare, Options, Progress, Result, compare};
 pub struct Admitted {
     pub attrs: Attrs,
     /// What it would replace below the top.
-    old: Option<Stat>,
+    pub old: Option<Stat>,
+}
+
+impl Admitted {
+    /// Whether it goes where a directory has no attributes, since the path's record is a file's.
+    pub fn hides_file(&self) -> bool {
+        self.old.as_ref().is_some_and(Stat::hides_file)
+    }
 }
 
 pub struct Merge<'a> {
@@ -75,10 +84,9 @@ impl<'a> Merge<'a> {
     /// The attributes that each file gets, or why it cannot have its path.
     pub async fn admit(&self, files: Vec<(Path, Attrs)>) -> Result<Vec<Result<Admitted>>> {
         let admitted = self.judge(files.clone()).await?;
-        let dirs = files
-            .into_iter()
-            .zip(&admitted)
-            .filter(|((_, attrs), it)| attrs.kind == Kind::Directory && it.is_ok());
+        let dirs = files.into_iter().zip(&admitted).filter(|((_, attrs), it)| {
+            attrs.kind == Kind::Directory && it.as_ref().is_ok_and(|it| !it.hides_file())
+        });
         self.dir_times
             .lock()
             .expect("no holder panics")
@@ -167,16 +175,30 @@ impl<'a> Merge<'a> {
                 (true, false) if place.stat.is_some() => Err(Error::NotDirectory(path)),
                 _ => Ok(Admitted { attrs: place.narrow(attrs), old: place.stat }),
             },
-            _ => Err(Error::Invalid(format!(
-                "{path:?} lies below a file or a link, where the copy needs a directory"
-            ))),
+            _ => Err(below_no_dir(&path)),
         };
         Ok(files.into_iter().zip(places).map(|pair| Ok(admit(pair)?)).collect())
+    }
+
+    /// Commits a file that was long on its way, by what has its path now.
+    pub async fn commit(&self, mut staged: Upload, path: &Path, attrs: Attrs) -> Result<()> {
+        futures::try_join!(staged.settle(), self.session.refresh())?;
+        let commit = |place: Place| async move {
+            if place.path != *path {
+                return Err(below_no_dir(path));
+            }
+            staged.commit(path, Write::Put(place.narrow(attrs))).await?.await
+        };
+        Ok(self.session.write_in_place((path.as_bytes(), Purpose::Link, Hold::Shared), commit).await?)
     }
 
     pub async fn admit_one(&self, path: &Path, attrs: Attrs) -> Result<Admitted> {
         self.admit(vec![(path.clone(), attrs)]).await?.remove(0)
     }
+}
+
+fn below_no_dir(path: &Path) -> Error {
+    Error::Invalid(format!("{path:?} lies below a file or a link, where the copy needs a directory"))
 }
 
 pub async fn set_mtimes(session: &Session, dir_times: &[(Path, Option<i64>)]) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use futures::{TryStreamExt, future};
-use plait_client::{Attrs, Bytes, Path, Prepared, Reader, Session, Stat, Write};
+use plait_client::{Attrs, Bytes, Kind, Path, Prepared, Reader, Session, Stat, Write};
 use plait_model::Change;
 use plait_model::path::ancestors;
 
@@ -40,7 +40,7 @@ pub async fn copy_between(
             upload.write(chunk).await?;
         }
         session.carry_on_from(view.session()).await?;
-        Ok(upload.commit(path, Write::Put(file.attrs)).await?.await?)
+        merge.commit(upload, &path, file.attrs).await
     };
     let copy = |work: Work<Stat>| async {
         match work {
@@ -88,6 +88,11 @@ pub(crate) async fn put_batch(
     for (((path, data, prepared), file), is_there) in files.into_iter().zip(admitted).zip(are_there) {
         match file {
             Ok(file) if merge.postpones(&file, &data).await? => {}
+            Ok(file) if file.hides_file() => {}
+            Ok(Admitted { attrs, old }) if attrs.kind == Kind::Directory => {
+                let change = Change::set_dir(attrs, old.as_ref().map(|old| &old.meta));
+                queued.push((0, merge.session.start_change(path, change).await?))
+            }
             Ok(Admitted { attrs, .. }) if !is_there => queued
                 .push((data.len(), merge.session.start_prepared(path, Write::Put(attrs), prepared).await?)),
             outcome => progress.settle(outcome.map(drop))?,

@@ -87,7 +87,7 @@ impl Restoring<'_> {
         page.retain(|stat| stat.last.is_some());
         let paths: Vec<_> = page.iter().map(|stat| stat.path.clone()).collect();
         let places = match self.is_gone || paths.is_empty() {
-            true => paths.into_iter().map(|path| Ok(Place { path, stat: None })).collect(),
+            true => paths.into_iter().map(|path| Ok(Place { path, stat: None, linked: None })).collect(),
             false => self.session.look_up(paths, Last::Keep).await?,
         };
         let mut wanted = Vec::new();

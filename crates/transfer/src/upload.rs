@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path as LocalPath, PathBuf};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use plait_client::{Attrs, Bytes, Kind, Meta, Path, Session, Upload, Write};
+use plait_client::{Attrs, Bytes, Kind, Meta, Path, Session, Upload};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use walkdir::WalkDir;
 
@@ -118,7 +118,7 @@ async fn put_stream(merge: &Merge<'_>, entry: Entry, progress: &Progress) -> Res
     }
     let file = tokio::fs::File::open(&entry.local).await.map_err(Error::at(&entry.local))?;
     let staged = stage(merge.session, file, &entry.local, progress).await?;
-    Ok(staged.commit(entry.path, Write::Put(admitted.attrs)).await?.await?)
+    merge.commit(staged, &entry.path, admitted.attrs).await
 }
 
 /// Reads `source` to its end into one write, which the caller commits. Errors call the source `name`.

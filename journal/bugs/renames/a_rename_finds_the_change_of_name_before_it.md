@@ -1,19 +1,13 @@
-# Python's `rename` and `plait mv` missed a change of name that had returned, and replaced the wrong file
+# A rename missed the change of name before it
 
-**Found by.** An independent test of the core.
+**Found by.** An independent test of renames.
 
-**How it showed.** Within a site, renames and exclusive creations happen one after another, and the later call finds what the earlier one did. It takes only plain use:
-two sessions, of which the second acts as soon as the first's call has returned.
+**How it showed.** A rename through a link that another session had just swapped replaced a file below the old target. One of a file that had just been made raised `NotFoundError`.
 
-- The first renamed `new/1` to `taken/1`, or made a file with `create`. The second's rename of that file into another directory raised `NotFoundError`, in 179 of 180 turns.
-  `plait mv` failed in that way in 10 of 100.
-- The first swapped the link `current` from `run1` to `run2` by a rename. The second's rename to `current/result` succeeded and replaced `run1/result`, in 90 of 90 turns. Only history has that file.
+**Cause.** A rename between directories follows links to learn what to claim, and did that at the session's old view.
 
-The case failed in 3 of 3 runs, and in 0 of 2 in which the second waited for the first's token.
+**Fix.** Beside that look it asks the voter groups of both paths and their directories, and looks again if they have news. If the look fails or meets a link, it waits for all that the site has acknowledged.
 
-**Cause.** Unless both names are in one directory, `Session::mv` calls `ends` before it claims anything. That look is at the session's latest view, which lacks
-a change that is acknowledged and not yet published. Its errors are final, and the links that it has followed are neither claimed nor looked at again.
+**Cost.** One question for each part of the two paths. A rename through a link asks every node.
 
-**Fix.** Open. Not tried. Pass a token, or rename in a mount.
-
-**Test.** The case of this name.
+**Test.** `tests/faults/renames/a_rename_finds_the_change_of_name_before_it.py`.

@@ -1,14 +1,13 @@
-# With `flush=True`, a repeated `rm` of a pattern or `makedirs` succeeded in a partition
+# A call that was repeated after `FlushError` skipped its flush
 
-**Found by.** an independent test of the clients.
+**Found by.** An independent test of Python and fsspec.
 
-**How it showed.** A flush that reaches no other site is never reported as saved. At a site that was cut off, `fs.rm("c/run/*.withdrawn")` and `fs.makedirs("c/run/done", exist_ok=True)`
-raised `FlushError`. Each was repeated, as a task's retry does, and succeeded at once. The site was then lost. The other site still had the files, and lacked the directory.
-Both calls did so in 3 of 3 runs, and in 0 of 2 with the link healed before the repeats.
+**How it showed.** The second `makedirs`, or `rm` of a pattern, succeeded in the partition, and its effect went with the site.
 
-**Cause.** A call that finds nothing left to do skips `_settle`, though it has seen the unflushed first try. `_remove` in python/plait/filesystem/_moves.py settles only the containers
-of the names that matched, and `makedirs` in _writes.py only if it made the directory. `plait rm --flush` of a missing file does fail in a partition.
+**Cause.** It found nothing left to do, and so flushed nothing.
 
-**Fix.** Open. Not tried. After a `FlushError`, repeat `fs.session(container).flush()` and not the call.
+**Fix.** Both flush and publish in any case.
 
-**Test.** The case of this name.
+**Cost.** None.
+
+**Test.** `tests/faults/saving/a_repeated_call_with_flush_is_flushed.py`.

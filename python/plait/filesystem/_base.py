@@ -5,9 +5,8 @@ import itertools
 import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 from fsspec import AbstractFileSystem
 from fsspec.utils import stringify_path
@@ -49,12 +48,8 @@ class Separator(str):
 class _Call:
     """A call that consists of many."""
 
-    fs: "Base"
     refreshed: dict[str, SharedSession] = field(default_factory=dict)
     unsettled: SharedSession | None = None
-
-
-_call: ContextVar[_Call | None] = ContextVar("call", default=None)
 
 
 class Base(AbstractFileSystem):
@@ -63,6 +58,8 @@ class Base(AbstractFileSystem):
     # fsspec reuses an instance whose options are equal, and the variable is one of them.
     _default_config = DefaultConfig()
     _extra_tokenize_attributes = ("_default_config",)
+    _call: _Call | None = None
+    """Only the stand-in that `_as_one_call` gives has one."""
 
     def __init__(
         self,
@@ -93,7 +90,7 @@ class Base(AbstractFileSystem):
 
     def _fresh(self, container: str) -> SharedSession:
         """The session, whose views now have all that any process at the site has published."""
-        refreshed = call.refreshed if (call := self._outer_call()) else {}
+        refreshed = self._call.refreshed if self._call else {}
         if container not in refreshed:
             session = self._sessions.on(container)
             if not session._link.cut:
@@ -101,25 +98,27 @@ class Base(AbstractFileSystem):
             refreshed[container] = session
         return refreshed[container]
 
-    def _outer_call(self) -> _Call | None:
-        return call if (call := _call.get()) and call.fs is self else None
-
     @contextlib.contextmanager
-    def _as_one_call(self) -> Iterator[None]:
-        """Within it each container is refreshed once, and a run of writes to one is published at its end."""
-        if self._outer_call():
-            yield
+    def _as_one_call(self) -> Iterator[Self]:
+        """A stand-in that refreshes each container once, and publishes a run of writes to one at its end.
+
+        Signal handlers and callbacks that run meanwhile never get hold of it, so their calls are whole.
+        """
+        if self._call:
+            yield self
             return
-        token = _call.set(call := _Call(self))
+        stand_in = object.__new__(type(self))
+        stand_in.__dict__.update(vars(self))
+        stand_in._call = call = _Call()
         try:
-            yield
+            yield stand_in
         except Exception as error:
             if call.unsettled and not isinstance(error, UnavailableError):
                 with contextlib.suppress(Error):
                     self._settle_now(call.unsettled)
             raise
         finally:
-            _call.reset(token)
+            stand_in._call = None
         if call.unsettled:
             self._settle_now(call.unsettled)
 
@@ -145,7 +144,7 @@ class Base(AbstractFileSystem):
             Pair(name, *self._split(name), partner) for name, partner in zip(remote, other, strict=False)
         )
         for container, run in itertools.groupby(pairs, lambda pair: pair.container):
-            if (call := self._outer_call()) and (earlier := call.unsettled):
+            if (call := self._call) and (earlier := call.unsettled):
                 call.unsettled = None
                 self._settle_now(earlier)
             while batch := list(itertools.islice(run, BATCH)):
@@ -159,7 +158,7 @@ class Base(AbstractFileSystem):
         return groups
 
     def _settle(self, session: SharedSession) -> None:
-        if not (call := self._outer_call()):
+        if not (call := self._call):
             return self._settle_now(session)
         earlier, call.unsettled = call.unsettled, session
         if earlier and earlier is not session:

@@ -15,7 +15,7 @@ from ..errors import LinkError
 from ._base import Base, is_ours
 from ._compression import wrap_compressors
 from ._listings import MISSING
-from ._transaction import complete, give_up
+from ._transaction import begin, complete, give_up
 
 _Plain: Any = cached.LocalTempFile
 
@@ -133,6 +133,7 @@ def guard_cached_writes() -> None:
     """Leaves other file systems' files alone."""
     commit_many = cached.WholeFileCacheFileSystem.commit_many
     complete_plainly = cached.WriteCachedTransaction.complete
+    start_plainly = cached.WriteCachedTransaction.start
 
     def commit_each(self: Any, files: list[Any]) -> None:
         if not is_ours(self):
@@ -148,11 +149,17 @@ def guard_cached_writes() -> None:
         finally:
             give_up(files, "another file that was opened with it failed")
 
+    def start_noted(self: Any) -> None:
+        start_plainly(self)
+        if is_ours(self.fs):
+            begin(self)
+
     def complete_checked(self: Any, commit: bool = True) -> None:
         complete(self, commit) if is_ours(self.fs) else complete_plainly(self, commit)
 
     _Plain.__new__ = staticmethod(_new_file)
     cached.WholeFileCacheFileSystem.commit_many = commit_each
+    cached.WriteCachedTransaction.start = start_noted
     cached.WriteCachedTransaction.complete = complete_checked
 
 

@@ -36,7 +36,7 @@ def _take(fs: Base, name: str, pin: Pin | None) -> tuple[Stat, Pin, bytes | _nat
     """The present version of a file, or the pinned one."""
     if pin and pin.carried:
         return pin.carried[0], pin._replace(carried=None), pin.carried[1]
-    if not pin and not fs._outer_call():
+    if not pin and not fs._call:
         container, path = fs._split(name)
         with (
             contextlib.suppress(ExpiredError),

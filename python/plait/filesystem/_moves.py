@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 from collections.abc import Iterator
 from typing import Any, NamedTuple, TypeAlias
 
@@ -38,19 +39,19 @@ class Moves(Writes):
         **options: Any,
     ) -> None:
         skips_missing = recursive if on_error is None else on_error != "raise"
-        with self._as_one_call():
-            sources, targets = pair_up(self, path1, self, path2, recursive, maxdepth)
+        with self._as_one_call() as fs:
+            sources, targets = pair_up(fs, path1, fs, path2, recursive, maxdepth)
             if len(sources) != len(targets):
                 raise InvalidError(f"there are {len(sources)} sources and {len(targets)} targets")
-            for session, batch in self._in_batches(targets, sources):
+            for session, batch in fs._in_batches(targets, sources):
                 # A list is copied in its order, since its last name may say that the others are there.
-                if is_one(path1) and len(batch) > 1 and self._copy_at_once(session, batch):
+                if is_one(path1) and len(batch) > 1 and fs._copy_at_once(session, batch):
                     continue
                 for pair in batch:
                     try:
-                        self.cp_file(pair.other, pair.name, **options)
+                        fs.cp_file(pair.other, pair.name, **options)
                     except FileNotFoundError:
-                        if not skips_missing or self.exists(pair.other):
+                        if not skips_missing or fs.exists(pair.other):
                             raise
 
     def _copy_at_once(self, session: SharedSession, batch: list[Pair]) -> bool:
@@ -78,22 +79,23 @@ class Moves(Writes):
         self, path1: Any, path2: Any, recursive: bool = True, maxdepth: int | None = None, **_: Any
     ) -> None:
         """As `shutil.move`, for each source. All are checked first, and each is atomic within a container."""
-        with self._as_one_call():
-            ends = list(self._ends(path1, path2))
-            places = self._places_of([name for end in ends for name in end[:2]])
-            moves = [move for end in ends if (move := self._plan(places, *end, maxdepth))]
+        with self._as_one_call() as fs:
+            ends = list(fs._ends(path1, path2))
+            places = fs._places_of([name for end in ends for name in end[:2]])
+            moves = [move for end in ends if (move := fs._plan(places, *end, maxdepth))]
             _check_apart(moves)
+            _keep_emptied(moves)
             for source, old, target, new in moves:
                 if source is target:
                     source.rename(old, new)
                 else:
                     with source.view() as view:
                         target._copy_from(view, old, new)
-                        self._settle_now(target)
+                        fs._settle_now(target)
                         # No site may show the removal, or outlive this one with it, without the copy.
-                        source.wait_for(Session.token(target), self._timeout)
+                        source.wait_for(Session.token(target), fs._timeout)
                         source._remove_seen(view, old)
-                self._settle(source)
+                fs._settle(source)
 
     def _ends(self, sources: Any, target: Any) -> Iterator[tuple[str, str, bool]]:
         """Each source with its new name, and whether it may replace a file there."""
@@ -164,7 +166,9 @@ class Moves(Writes):
         if self.ls(path):
             raise _from_errno(errno.ENOTEMPTY, path)
         if inner:
-            session.delete(inner)
+            connection, place = session._link.connection(), _args.path(session._place(inner, "removal").path)
+            connection.keep_parents([place])
+            connection.rmdir(place)
             self._settle(session)
 
     def rm_file(self, path: str) -> None:
@@ -173,8 +177,11 @@ class Moves(Writes):
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Like `Session.delete`, it takes a missing file for no error, and removes a link itself."""
         check_depth(maxdepth)
-        names = [name for given in ([path] if is_one(path) else path) for name in named(self, given)]
-        self._remove(names, recursive, maxdepth)
+        matches = {given: list(named(self, given)) for given in ([path] if is_one(path) else path)}
+        self._remove([name for names in matches.values() for name in names], recursive, maxdepth)
+        # An earlier attempt may have removed them, and then failed to flush.
+        for session in self._grouped(given for given, names in matches.items() if not names):
+            self._settle(session)
 
     def _remove(self, names: list[str], recursive: bool, maxdepth: int | None) -> None:
         doomed = {}
@@ -192,6 +199,7 @@ class Moves(Writes):
                     raise _from_errno(errno.EISDIR, place.path)
         for session, places in doomed.items():
             trees = {path for path, stat in places if stat and stat.is_dir}
+            session._link.connection().keep_parents(_args.paths(path for path, stat in places if stat))
             session.delete_many(place.path for place in places if place.path not in trees)
             for top in sorted(trees):
                 if maxdepth is None:
@@ -207,6 +215,14 @@ def _down_to(session: SharedSession, top: str, depth: int) -> list[str]:
     deep = {path for path in paths if path.count("/") > top.count("/") + depth}
     kept = deep | {above for path in deep for above in above_all(path)}
     return [path for path in reversed(paths) if path not in kept]
+
+
+def _keep_emptied(moves: list[Move]) -> None:
+    """A directory without a record would go with its last file."""
+    filled = {(move.target, above) for move in moves for above in above_all(move.new)}
+    leaving = (move for move in moves if (move.source, move.old.rpartition("/")[0]) not in filled)
+    for source, group in itertools.groupby(leaving, lambda move: move.source):
+        source._link.connection().keep_parents(_args.paths(move.old for move in group))
 
 
 def _check_apart(moves: list[Move]) -> None:

@@ -42,6 +42,10 @@ class WriteFile(OutputFile, ReadsToo):
 
     is_complete = False
     """It was closed after a good write."""
+    is_one_of_many = False
+    """Its transaction publishes and flushes it with the others."""
+    is_claimed = False
+    """Its transaction has claimed the paths of the files that have conditions."""
     _is_update = False
     """It began with the file's bytes and attributes, as in mode "r+"."""
 
@@ -60,7 +64,7 @@ class WriteFile(OutputFile, ReadsToo):
         """Sets the session and the file's path there. An update has no upload yet."""
         container, path = fs._split(name)
         if mode.startswith("w") and path:
-            is_part = fs._outer_call() is not None
+            is_part = fs._call is not None
             self.session = fs._fresh(container) if is_part else fs._sessions.on(container)
             connection = self.session._link.connection()
             upload, found = _native.Upload.replacing(connection, _args.path(path), attrs, not is_part)
@@ -111,11 +115,12 @@ class WriteFile(OutputFile, ReadsToo):
         if self._output is None:
             return
         try:
-            self._output.commit(is_new)
+            self._output.commit(is_new, self.is_claimed)
         except StaleError:
             raise StaleError(f"{self.path!r} has changed since it was opened") from None
         self._output = None
-        self.fs._settle(self.session)
+        if not self.is_one_of_many:
+            self.fs._settle(self.session)
 
     def _keep(self, why: str) -> bool | None:
         if self._is_copy and self._output:
@@ -131,6 +136,9 @@ class WriteFile(OutputFile, ReadsToo):
         self.close()
         if self.is_complete:
             self._commit(is_new=False)
+
+    def has_condition(self) -> bool:
+        return not self.mode.startswith("w")
 
     def is_unsaved(self) -> bool:
         return self._output is not None

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, TypeAlias
 
+from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike
@@ -119,8 +120,8 @@ class Reads(Listings):
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        with self._as_one_call():
-            names, targets = pair_up(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
+        with self._as_one_call() as fs:
+            names, targets = pair_up(fs, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
             if is_one(lpath):
                 top = Path(LocalFileSystem._strip_protocol(lpath))
                 parents = map(Path, set(map(os.path.dirname, targets)))
@@ -128,10 +129,10 @@ class Reads(Listings):
                     if folder.is_relative_to(top):
                         _native.check_local_links(str(folder))
             if options or not all(map(is_one, targets)):
-                super().get(names, targets, callback=callback, **options)
+                AbstractFileSystem.get(fs, names, targets, callback=callback, **options)
                 return
             callback.set_size(len(targets))
-            for session, batch in self._in_batches(names, targets):
+            for session, batch in fs._in_batches(names, targets):
                 with session.view() as view:
                     found = view._reader().small_files(_args.paths(it.path for it in batch), SMALL)
                     for pair, file in callback.wrap(zip(batch, found, strict=True)):
@@ -146,14 +147,14 @@ class Reads(Listings):
         outfile: Any = None,
         **options: Any,
     ) -> None:
-        with self._as_one_call():
+        with self._as_one_call() as fs:
             if lpath is None or isfilelike(lpath) or outfile:
-                super().get_file(rpath, lpath, callback, outfile, **options)
+                AbstractFileSystem.get_file(fs, rpath, lpath, callback, outfile, **options)
             elif options:
-                with _local_copy(self._stat(rpath, follow=True), lpath):
-                    super().get_file(rpath, lpath, callback, **options)
+                with _local_copy(fs._stat(rpath, follow=True), lpath):
+                    AbstractFileSystem.get_file(fs, rpath, lpath, callback, **options)
             else:
-                session, path = self._locate(rpath)
+                session, path = fs._locate(rpath)
                 with session.view() as view:
                     _download(view, path, None, lpath, callback)
 

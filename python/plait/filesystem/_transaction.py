@@ -1,15 +1,45 @@
 """Transactions, which hold back the files that are written in them."""
 
 import contextlib
+import os
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import Any
 
 from fsspec.transaction import Transaction
 
+from .. import _native
 from .._saving import keep_and_tell, warn_unsaved
 from ..errors import InvalidError
 from ._compression import CompressedFile
 from ._outputs import WriteFile
+
+_debts: dict[Transaction, int] = {}
+"""For each transaction under way. One that never ends has saved nothing, so the process fails."""
+
+
+def begin(transaction: Transaction) -> None:
+    if transaction not in _debts:
+        _debts[transaction] = _native.owe("the files of a transaction that was never ended")
+
+
+def _end(transaction: Transaction) -> list[Any]:
+    """Gives its files."""
+    fs, files = transaction.fs, list(transaction.files)
+    fs._intrans, fs._transaction, transaction.fs = False, None, None
+    transaction.files.clear()
+    if transaction in _debts:
+        _native.settle(_debts.pop(transaction))
+    return files
+
+
+def _leave_to_parent() -> None:
+    """Only the parent ends its transactions, so a forked child saves each of its own files at once."""
+    for transaction in list(_debts):
+        _end(transaction)
+
+
+os.register_at_fork(after_in_child=_leave_to_parent)
 
 
 def refuse_nesting() -> InvalidError:
@@ -21,20 +51,40 @@ def complete(transaction: Transaction, commit: bool) -> None:
 
     The transaction ends whatever happens, or the file system would hold back all later writes for good.
     """
+    if transaction.fs is None:
+        return
     # Older releases of fsspec list the compressor, and not the file below it.
-    fs, files = (
-        transaction.fs,
-        [it._file if isinstance(it, CompressedFile) else it for it in transaction.files],
-    )
-    fs._intrans, fs._transaction, transaction.fs = False, None, None
-    transaction.files.clear()
+    files = [it._file if isinstance(it, CompressedFile) else it for it in _end(transaction)]
     try:
         if commit:
             _check(files)
-            for file in files:
-                file.commit()
+            own = [it for it in files if isinstance(it, WriteFile) and it.is_complete]
+            with _conditions_held(own):
+                for file in files:
+                    file.commit()
+            for session, fs in {file.session: file.fs for file in own}.items():
+                fs._settle(session)
     finally:
         give_up(files, "its transaction did not complete")
+
+
+@contextlib.contextmanager
+def _conditions_held(files: list[WriteFile]) -> Iterator[None]:
+    """Raises unless all files in mode "x" or "r+" can be saved, and keeps the site's writers off those."""
+    outputs = defaultdict(list)
+    for file in files:
+        if file.has_condition() and file._output:
+            outputs[file.session].append(file._output)
+    are_saved = False
+    with contextlib.ExitStack() as releasing:
+        # In one order, so that no two transactions wait for each other.
+        for session in sorted(outputs, key=lambda it: it.container):
+            claims = _native.Claims(session._link.connection(), outputs[session])
+            releasing.callback(lambda it: it.release(are_saved), claims)
+        for file in files:
+            file.is_one_of_many, file.is_claimed = True, bool(outputs)
+        yield
+        are_saved = True
 
 
 def give_up(files: list[Any], why: str) -> None:
@@ -67,6 +117,10 @@ class CheckedTransaction(Transaction):
             raise refuse_nesting()
         self._is_entered = True
         return super().__enter__()
+
+    def start(self) -> None:
+        super().start()
+        begin(self)
 
     def complete(self, commit: bool = True) -> None:
         complete(self, commit)

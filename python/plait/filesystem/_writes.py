@@ -8,6 +8,7 @@ import os
 import re
 import stat
 import time
+from collections.abc import Iterable, Iterator
 from typing import Any, cast
 
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -20,15 +21,14 @@ from .._intent import Intent
 from .._saving import closed_on_failure
 from ..errors import InvalidError, _from_errno
 from ._appends import AppendFile
-from ._base import Pair
+from ._base import BATCH, Pair
 from ._compression import wrap_compressors
 from ._files import SMALL, ReadFile
 from ._outputs import WriteFile
 from ._patterns import pair_up
 from ._reads import Reads
-from ._transaction import CheckedTransaction, refuse_nesting
-
-DEFAULT_MODE = 0o644
+from ._sessions import above_all
+from ._transaction import CheckedTransaction, begin, refuse_nesting
 
 
 class TextFile(io.TextIOWrapper):
@@ -45,7 +45,8 @@ class Writes(Reads):
     def start_transaction(self) -> Any:
         if self._intrans:
             raise refuse_nesting()
-        return super().start_transaction()
+        begin(transaction := super().start_transaction())
+        return transaction
 
     @Intent.across_threads
     def open(
@@ -105,13 +106,11 @@ class Writes(Reads):
             for name, place in zip(group, session._places(group.values(), "file"), strict=True)
         }
         for session, names in itertools.groupby(files, lambda name: placed[name][0]):
-            places = ((placed[name][1], files[name]) for name in names)
-            for is_usual, run in itertools.groupby(places, lambda it: it[0].mode in (None, DEFAULT_MODE)):
-                if is_usual:
-                    session.put_many((place.path, content) for place, content in run)
-                else:
-                    for place, content in run:
-                        session.put(place.path, content, mode=place.mode)
+            for batch in _batches((placed[name][1].path, _args.data(files[name])) for name in names):
+                entries = [(_args.path(path), _args.attrs("file"), content) for path, content in batch]
+                if len(batch) == 1 or not session._link.connection().save_many(entries):
+                    for place, content in batch:
+                        session._upload(place, _args.attrs("file"), "narrow").commit(content)
             self._settle(session)
 
     def put(
@@ -124,23 +123,23 @@ class Writes(Reads):
         **options: Any,
     ) -> None:
         pairs = pair_up(LocalFileSystem(), lpath, self, rpath, recursive, maxdepth)
-        with self._as_one_call():
+        with self._as_one_call() as fs:
             callback.set_size(len(pairs[1]))
-            for session, batch in self._in_batches(pairs[1], pairs[0]):
-                is_plain = not self._intrans and options.get("mode", "overwrite") == "overwrite"
+            for session, batch in fs._in_batches(pairs[1], pairs[0]):
+                is_plain = not fs._intrans and options.get("mode", "overwrite") == "overwrite"
                 entries = ((pair, _small_entry(pair) if is_plain else None) for pair in batch)
                 for are_small, group in itertools.groupby(entries, lambda it: it[1] is not None):
                     run = list(group)
                     is_done = are_small and session._link.connection().save_many([it for _, it in run if it])
                     if is_done:
-                        self._settle(session)
+                        fs._settle(session)
                     for pair, entry in callback.wrap(run):
                         with callback.branched(pair.other, pair.name) as child:
                             if entry and is_done:
                                 child.set_size(len(entry[2]))
                                 child.relative_update(len(entry[2]))
                             else:
-                                self.put_file(pair.other, pair.name, callback=child, **options)
+                                fs.put_file(pair.other, pair.name, callback=child, **options)
 
     def put_file(
         self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
@@ -177,14 +176,23 @@ class Writes(Reads):
         session, inner = self._locate(path)
         if not inner:
             session._is_known = True  # A container needs no making.
-        elif (place := session._place(inner, "directory")).stat is None:
-            if exist_ok:
-                session.mkdir(place.path)
-            else:
-                session._upload(place.path, _args.attrs("directory"), "refuse").commit(b"")
-            self._settle(session)
-        elif not exist_ok:
+            return
+        place, there = session._place(inner, "directory")
+        if exist_ok:
+            session.mkdir(place)
+        elif there:
             raise _from_errno(errno.EEXIST, path)
+        else:
+            session._upload(place, _args.attrs("directory"), "refuse").commit(b"")
+        session._link.connection().keep_parents(_args.paths([place, *above_all(place)]))
+        self._settle(session)
+
+
+def _batches(files: Iterable[tuple[str, bytes]]) -> Iterator[list[tuple[str, bytes]]]:
+    """A large file goes alone, since a batch holds its claim while its bytes travel."""
+    for are_small, run in itertools.groupby(files, lambda it: len(it[1]) <= SMALL):
+        while batch := list(itertools.islice(run, BATCH if are_small else 1)):
+            yield batch
 
 
 def _small_entry(pair: Pair) -> tuple[bytes, _args.Attrs, bytes] | None:

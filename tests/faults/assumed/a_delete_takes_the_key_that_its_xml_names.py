@@ -1,4 +1,3 @@
-# xfail
 """A client asks `DeleteObjects` for the key `a&b`, and writes the `&` as a CDATA section, which XML allows anywhere in text.
 The endpoint must delete that key or refuse the request. The control writes `&amp;`."""
 

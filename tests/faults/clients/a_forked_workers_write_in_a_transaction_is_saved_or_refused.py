@@ -1,4 +1,3 @@
-# xfail
 """A pool's workers are forked inside `with fs.transaction`. They write files through the inherited `fs`, during the
 transaction and after it has been committed. Each file must be saved, or its worker must get an error, warn or exit with 1.
 The control forks the workers before the transaction."""

@@ -1,4 +1,3 @@
-# xfail
 """`plait put` gives a file no rights that "the old file denied to others", and `plait append` makes a private file under umask
 077. Both must still hold when the command has been reading its pipe for a while: the old file is made private a second before
 the put's input ends, and the private log is rotated under the append. In the control both commands start afterwards."""

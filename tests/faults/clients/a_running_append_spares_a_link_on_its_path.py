@@ -1,4 +1,3 @@
-# xfail
 """ "Commands ... follow symbolic links, and never put a file in a directory's place or the reverse." `job | plait append -` runs
 for long. Meanwhile its directory is moved to an archive, and a link is left in its place; likewise for a second job's log itself. A
 second later each job prints a line. The links must still work. In the control the commands start after the moves."""

@@ -1,4 +1,3 @@
-# xfail
 """With `flush=True`, a transaction in a partition must not save only its first file.
 
 The control has the same partition, and flushes after the transaction.

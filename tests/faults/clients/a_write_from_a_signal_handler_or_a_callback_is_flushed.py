@@ -1,4 +1,3 @@
-# xfail
 """With `flush=True` each fsspec write is at another site when it returns, or raises. A job's SIGTERM handler saves a
 checkpoint and exits; the signal comes while the job is in `fs.get`. A progress callback writes a file too. The site is
 cut off, so each write must raise, or outlast the site. In the control both write outside `fs.get`."""

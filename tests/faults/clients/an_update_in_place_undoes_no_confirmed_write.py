@@ -1,4 +1,3 @@
-# xfail
 """Mode "r+": "If the file's bytes, mode or metadata have changed since it was opened, close() raises StaleError."
 Another session of the site appends, puts or deletes, and that call returns. Only then is the update closed. It must
 raise, or keep the other's change. The control publishes the other's change before the close."""

@@ -1,4 +1,3 @@
-# xfail
 """`create` "fails if the path is taken". One session's `put` returns, and only then does another session of the site call
 `create`, or write in mode "x". That must fail, or leave the put's bytes. The control publishes the put first."""
 

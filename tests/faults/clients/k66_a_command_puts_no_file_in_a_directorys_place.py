@@ -1,4 +1,3 @@
-# xfail
 """ "Commands, fsspec and mounts ... never put a file in a directory's place or the reverse." `job | plait put - c/out` waits for
 its input. Meanwhile, a second before that comes, `out` becomes a directory: once with a file in it, and once empty. The put
 must fail. Then two fsspec processes of the site write `N` and `N/part` at once, and one must fail. In the control the

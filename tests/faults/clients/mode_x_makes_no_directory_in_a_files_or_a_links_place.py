@@ -1,4 +1,3 @@
-# xfail
 """fsspec follows links, and "never puts a file in a directory's place or the reverse". While a file is open in mode "x", its
 parent's name becomes a file, or its parent moves and leaves a link. That is published a second before the close, which must
 not hide the file or the link. The control uses mode "w"."""

@@ -1,4 +1,3 @@
-# xfail
 """A transaction that raises because one of its files cannot be saved must save none.
 
 The rival's write has returned before the transaction begins to commit, so there is no race. The control has no rival.

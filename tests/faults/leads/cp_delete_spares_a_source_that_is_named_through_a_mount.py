@@ -1,4 +1,3 @@
-# xfail
 """`cp -r --delete` must not delete its own source when that is named through a mount.
 
 The control names the same source as a plait:// path, and the overlap is then refused.

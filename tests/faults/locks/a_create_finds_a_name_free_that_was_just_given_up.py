@@ -1,4 +1,3 @@
-# xfail
 """One job gives up a name, by Python's `rename` or by a mount's `unlink`. Once that has returned, another job
 at the site creates the name with `create`. It is the only creator, so it must succeed. In the control it
 first waits for the site's token."""

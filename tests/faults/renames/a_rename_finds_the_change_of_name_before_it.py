@@ -1,4 +1,3 @@
-# xfail
 """Two workers at one site take turns. The first renames or creates a file, or swaps a link by a rename. Once
 that has returned, the second renames the file into another directory, or a file of its own through the link.
 The later call must find what the earlier one did. In the control the second waits for the first's token."""

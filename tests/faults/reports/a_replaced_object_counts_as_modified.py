@@ -1,4 +1,3 @@
-# xfail
 """A job writes its result under a temporary name, and renames it over an object that was put meanwhile. A client that has the
 earlier object asks whether it has been modified. In the control the result is written after that object."""
 

@@ -1,4 +1,3 @@
-# xfail
 """A mount makes a tree, and s3fs deletes it recursively. It must then be gone, or the delete must fail. In the control S3 makes the tree."""
 
 import os

@@ -1,4 +1,3 @@
-# xfail
 """A bucket is deleted, Python writes a file in its container, and CreateBucket succeeds. Python then deletes its file.
 Nobody has deleted the bucket since it was created, so a put must work. In the control CreateBucket comes before the file."""
 

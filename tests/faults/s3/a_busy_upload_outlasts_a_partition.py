@@ -1,4 +1,3 @@
-# xfail
 """Each site has an endpoint with `--abandon-after 6s`, in place of a day. An upload at Arden gets a part every second,
 also while Brisk is cut off for 12 s. It was never idle, so it must complete after the partition. The control has no
 partition."""

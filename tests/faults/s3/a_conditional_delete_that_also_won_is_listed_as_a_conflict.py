@@ -1,4 +1,3 @@
-# xfail
 """During a partition Arden replaces an object and Brisk deletes it, both with the same If-Match. Both sites then have a
 winner, so `plait conflicts` must list the key, unless the new object stays. In the control Brisk puts too."""
 

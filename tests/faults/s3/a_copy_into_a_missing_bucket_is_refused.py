@@ -1,4 +1,3 @@
-# xfail
 """The bucket `genomes` is placed at Arden alone. A CopyObject of 6 MiB names a bucket that does not exist, as after a
 slip in typing. It must fail with NoSuchBucket, make no bucket, and bring no byte to Brisk. In the control the object has
 4 KiB."""

@@ -1,4 +1,3 @@
-# xfail
 """One client changes the metadata of an object by copying it onto itself. Another puts new bytes
 at that moment. In either order the key ends with the new bytes: a later copy copies them, or fails its condition. In the
 control the calls come one after the other, in both orders."""

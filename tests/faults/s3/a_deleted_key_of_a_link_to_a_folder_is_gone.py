@@ -1,4 +1,3 @@
-# xfail
 """The link `latest` leads to a directory that S3 has put as `run7/`. So S3 lists and reads the object `latest/`. A
 delete of that key must remove it, or be refused. In the control the link leads to a file."""
 

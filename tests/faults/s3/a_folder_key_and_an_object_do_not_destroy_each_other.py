@@ -1,4 +1,3 @@
-# xfail
 """Two clients of one site act at once on the keys `a` and `a/`, which are different objects. One of the calls may be
 refused. But an object whose put succeeded must be there afterwards, since nobody wrote or deleted its key. In the control
 the calls come one after the other."""

@@ -1,4 +1,3 @@
-# xfail
 """Brisk is cut off. Arden puts the object `a` with a flush, which Corvel confirms. Brisk then puts or deletes the key
 `a/`. Nobody wrote or deleted the key `a`, so after the partition it must be there, or in `plait lost`. In the control
 Brisk is not cut off, and has seen `a`."""

@@ -1,4 +1,3 @@
-# xfail
 """A program in a mount makes a file private with fchmod, and syncs and closes it. After that has returned, it puts
 secret bytes at that key through S3. The file must still have mode 600. In the control the program first waits until the
 site has published the mode."""

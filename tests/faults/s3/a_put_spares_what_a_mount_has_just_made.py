@@ -1,4 +1,3 @@
-# xfail
 """A program in a mount writes, syncs and closes the file `a`, or makes the directory `a`. After that has returned, it
 puts the key of the other kind through S3: `a/` after the file, and `a` after the directory. The put must be refused, or
 leave what the mount made. In the control the program first waits until S3 lists the name."""

@@ -1,4 +1,3 @@
-# xfail
 """An S3 put with no condition races with an exclusive creation of the same name, at one site. If the creation comes
 first, the put replaces its file. If it comes second, it fails with EEXIST. Either way the key ends with the bytes of the
 put. In the control the creation starts once the put has returned."""

@@ -1,4 +1,3 @@
-# xfail
 """S3 has put the keys `a` and `a/b`, which may both exist. Other interfaces show `a` as a directory. Python then calls
 `mkdir` on it, or `plait cp -r` merges a local directory into it. Either may refuse, but the object `a` must stay. In the
 control they make and fill the directory `other`."""

@@ -1,4 +1,3 @@
-# xfail
 """The link `data` leads to `data.1`, and the link `latest` to the directory `run7`. S3 shows ordinary objects under all
 these names. rclone moves `data.1` to `data`, and `run7` to `latest`. Afterwards one of the two names must have the bytes.
 In the control `data` and `latest` are copies, which look the same through S3."""

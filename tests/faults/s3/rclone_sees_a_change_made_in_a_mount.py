@@ -1,4 +1,3 @@
-# xfail
 """rclone uploads two files, and stores their times in their metadata, and the MD5 of the one that goes in parts. A
 program in a mount then writes other bytes of the same length. A later `rclone sync` from Plait must fetch those, and
 `rclone md5sum` must not give the MD5 of the old bytes. In the control the new bytes come through S3."""

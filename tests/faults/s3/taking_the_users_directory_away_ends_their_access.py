@@ -1,4 +1,3 @@
-# xfail
 """An operator shuts all users out of an endpoint by moving its `--users` directory away. Changes there take effect within
 about a second, so 10 s later their keys must be refused. In the control the files are moved, and the directory stays."""
 

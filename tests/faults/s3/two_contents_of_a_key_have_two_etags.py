@@ -1,4 +1,3 @@
-# xfail
 """Two files of one size lie in a directory that is renamed. One after the other they become the key `current`: by
 CopyObject, or by a link that moves. The ETag of the first content must not match the second. In the control the files
 are written in place, with no rename."""

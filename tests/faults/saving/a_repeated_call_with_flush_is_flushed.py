@@ -1,4 +1,3 @@
-# xfail
 """With `flush=True`, a call that is repeated after `FlushError` may succeed only once another site has its effect.
 
 Arden is cut off, repeats each call, and is then lost. The control heals the link before the repeats.

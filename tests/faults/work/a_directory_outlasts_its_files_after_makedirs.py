@@ -1,4 +1,3 @@
-# xfail
 """A directory that fsspec's `makedirs` has made sure of must stay when it is emptied, as on a local disk.
 
 The control makes each directory by itself, before anything is written below it.

@@ -1,4 +1,3 @@
-# xfail
 """These must work as written: a `plait://` URL in pyarrow, the clean-up of finding.md, and the first user of s3.md.
 
 It reads the manual in the `docs` folder above this file or the working directory, so a fix of the manual ends it too.

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use plait_client::{Attrs, Error, Path, Place, Purpose, Session, Write};
+use plait_client::{Attrs, Error, Hold, Path, Place, Purpose, Session, Upload, Write};
 use plait_model::{Change, limits};
 use plait_net::config::ClientConfig;
 use rustix::fs::Mode;
@@ -79,34 +79,27 @@ impl Command {
             Self::Put(source) => {
                 let (file, name, attrs) = source.open()?;
                 let put = async |session: &Session| {
-                    let place = session.place(name, Purpose::File).await?;
-                    source.write_whole(session, file, &place.path, Write::Put(place.narrow(attrs))).await
+                    session.place(&name, Purpose::File).await?;
+                    let staged = source.stage(session, file).await?;
+                    let commit = async |place: Place| {
+                        staged.commit(&place.path, Write::Put(place.narrow(attrs))).await?.await
+                    };
+                    session.refresh().await?;
+                    Ok(session.write_in_place((name.as_bytes(), Purpose::File, Hold::Shared), commit).await?)
                 };
-                source.writing.run(config, &source.remote.container, put).await
+                source.writing.run_with_claims(config, &source.remote.container, put).await
             }
             Self::Append { source, atomic } => {
                 let (file, name, attrs) = source.open()?;
                 let append = async |session: &Session| {
-                    let Place { path, stat } = session.place(name, Purpose::Edit).await?;
-                    // An append creates a file that all may read.
-                    let mode = attrs.mode.filter(|mode| stat.is_none() && mode & 0o044 != 0o044);
-                    let mode = mode.map(|mode| mode & 0o044 | 0o600);
-                    let meta: BTreeMap<_, _> =
-                        attrs.meta.into_iter().map(|(key, value)| (key, Some(value))).collect();
-                    let set_attrs = async {
-                        if mode.is_some() || !meta.is_empty() {
-                            session.set_attrs(&path, mode, None, meta).await?;
-                        }
-                        Ok(())
-                    };
-                    if atomic || file.metadata().await?.is_file() {
-                        source.write_whole(session, file, &path, Write::Append).await?;
-                        set_attrs.await
-                    } else {
-                        append_as_it_arrives(session, file, &path, set_attrs).await
+                    session.place(&name, Purpose::Edit).await?;
+                    let mut log = Log { session, name, attrs };
+                    match atomic || file.metadata().await?.is_file() {
+                        true => log.append(source.stage(session, file).await?).await,
+                        false => append_as_it_arrives(log, file).await,
                     }
                 };
-                source.writing.run(config, &source.remote.container, append).await
+                source.writing.run_with_claims(config, &source.remote.container, append).await
             }
             Self::Rm { recursive, remote, writing } => {
                 writing
@@ -156,12 +149,39 @@ impl Source {
         Ok((file.into(), path, attrs))
     }
 
-    async fn write_whole(&self, session: &Session, file: File, path: &Path, write: Write) -> Result<()> {
+    async fn stage(&self, session: &Session, file: File) -> Result<Upload> {
         with_progress(async |progress| {
-            let staged = plait_transfer::stage(session, file, &self.local, progress).await?;
-            Ok(staged.commit(path, write).await?.await?)
+            let mut staged = plait_transfer::stage(session, file, &self.local, progress).await?;
+            Ok(staged.settle().await.map(|()| staged)?)
         })
         .await
+    }
+}
+
+/// A name that is appended to. Each append goes where that leads at the time.
+struct Log<'a> {
+    session: &'a Session,
+    name: Path,
+    /// The first append takes the metadata.
+    attrs: Attrs,
+}
+
+impl Log<'_> {
+    async fn append(&mut self, mut staged: Upload) -> Result<()> {
+        let (session, meta) = (self.session, std::mem::take(&mut self.attrs.meta));
+        let meta: BTreeMap<_, _> = meta.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        // An append creates a file that all may read.
+        let private = self.attrs.mode.filter(|mode| mode & 0o044 != 0o044).map(|mode| mode & 0o044 | 0o600);
+        futures::try_join!(staged.settle(), session.refresh())?;
+        let commit = async |Place { path, stat, .. }| {
+            if stat.is_none() && private.is_some() {
+                session.append(&path, "").await?;
+                session.set_attrs(&path, private, None, BTreeMap::new()).await?;
+            }
+            staged.commit(&path, Write::Append).await?.await?;
+            if meta.is_empty() { Ok(()) } else { session.set_attrs(&path, None, None, meta).await }
+        };
+        Ok(session.write_in_place((self.name.as_bytes(), Purpose::Edit, Hold::Shared), commit).await?)
     }
 }
 
@@ -173,14 +193,8 @@ fn umask() -> u16 {
 }
 
 /// Each append ends at the end of a line or of the input, so that other writers' appends do not split a line.
-async fn append_as_it_arrives(
-    session: &Session,
-    mut pipe: File,
-    path: &Path,
-    after_first: impl Future<Output = Result<()>>,
-) -> Result<()> {
-    let mut unfinished = Vec::new();
-    let mut after_first = Some(after_first);
+async fn append_as_it_arrives(mut log: Log<'_>, mut pipe: File) -> Result<()> {
+    let (session, mut unfinished, mut is_first) = (log.session, Vec::new(), true);
     loop {
         let (mut upload, mut is_begun, mut ended) = (session.upload(), false, false);
         // Set while the upload has whole lines and nothing else.
@@ -201,14 +215,11 @@ async fn append_as_it_arrives(
                 is_begun = true;
             }
         }
-        if since.is_some() || is_begun || after_first.is_some() || !unfinished.is_empty() {
+        if std::mem::take(&mut is_first) || since.is_some() || is_begun || !unfinished.is_empty() {
             if ended {
                 upload.write(std::mem::take(&mut unfinished).into()).await?;
             }
-            upload.commit(path, Write::Append).await?.await?;
-        }
-        if let Some(after_first) = after_first.take() {
-            after_first.await?;
+            log.append(upload).await?;
         }
         if ended {
             return Ok(());

@@ -170,7 +170,13 @@ impl Claim {
         self.end(Notice::Now).await
     }
 
-    /// Likewise for the claim of files' names, and it [recalls](Session::recall) those.
+    /// Likewise, but it fails if the claim was lost, whatever has become of the change.
+    pub async fn release_unbroken(mut self) -> Result<()> {
+        self.passes.clear();
+        self.release_acknowledged().await
+    }
+
+    /// Like [`Self::release_acknowledged`] for the claim of files' names, and it [recalls](Session::recall) those.
     pub async fn finish(self) -> Result<()> {
         let changed = Recalled { is_dir: false, is_moved: true };
         let recalling: Vec<_> =
@@ -283,20 +289,6 @@ impl Session {
         Ok(self.claim_vacant(path, Span::whole(true)).await?.for_writes_to(self, path))
     }
 
-    /// Like [`Self::claim`], whatever is at the paths. It is for a change that depends on what the holder then finds, so it
-    /// also keeps out those who [share](Self::share_path) one of the paths.
-    pub async fn claim_names(&self, paths: &[Path]) -> Result<Claim> {
-        let want = |wants: Wants, path| wants.name(path, Span::whole(true)).tree(path);
-        self.acquire(paths.iter().fold(Wants::default(), want), self.0.timeout).await
-    }
-
-    /// Keeps [`Self::claim_names`] from `path`. Any number of callers can do so at once, and none waits for another's
-    /// writes. So the next claim sees only those that were published before the release.
-    pub async fn share_path(&self, path: &Path) -> Result<Claim> {
-        let wants = Wants([((path.clone(), LockKind::Tree), Span::whole(false))].into());
-        self.acquire(wants, self.0.timeout).await
-    }
-
     /// Like [`Self::claim`], for a file that need not be the only one made there. It does not wait for an early session
     /// or an absent node, and no write fails if it is lost.
     pub async fn claim_loosely(&self, path: &Path) -> Result<Claim> {
@@ -337,6 +329,7 @@ impl Session {
 
     /// Like [`Self::put_with`], but of all sessions of the site that create a path at once, only one succeeds.
     pub async fn create(&self, path: impl AsRef<[u8]>, data: impl Into<Bytes>, attrs: Attrs) -> Result<()> {
+        self.await_tree(&Path::file(&path)?).await?;
         let claim = self.claim(&path).await?;
         self.put_with(path, data, attrs).await?;
         claim.finish().await

@@ -46,9 +46,19 @@ impl Session {
         names: &[(Path, Hold)],
         look: impl Fn(Reader) -> F,
     ) -> Result<(Claim, T)> {
+        self.claim_for_writes(names, &Vec::from_iter(names.iter().map(|(name, _)| name.clone())), look).await
+    }
+
+    /// The same for a caller that writes only at some of the names.
+    pub(crate) async fn claim_for_writes<T, F: Future<Output = Result<T>>>(
+        &self,
+        names: &[(Path, Hold)],
+        written: &[Path],
+        look: impl Fn(Reader) -> F,
+    ) -> Result<(Claim, T)> {
         let wants = names.iter().fold(Wants::default(), |wants, (name, hold)| wants.name(name, hold.span()));
         let (claim, found) = self.acquire_and_look(wants, look).await?;
-        Ok((names.iter().fold(claim, |claim, (name, _)| claim.for_writes_to(self, name)), found))
+        Ok((written.iter().fold(claim, |claim, name| claim.for_writes_to(self, name)), found))
     }
 
     pub(super) async fn acquire_and_look<T, F: Future<Output = Result<T>>>(

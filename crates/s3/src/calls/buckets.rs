@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use plait_client::Bytes;
+use plait_model::Container;
 use plait_model::access::ANY_CONTAINER;
-use plait_model::{Change, Container};
 use s3s::dto::{self, *};
 use s3s::{S3Request, S3Response};
 
@@ -17,7 +18,7 @@ use crate::object::timestamp;
 use crate::sessions::Sessions;
 use crate::users::User;
 
-/// How many buckets a listing looks into at once.
+/// How many buckets a listing looks into at once, and how many leftovers a delete removes.
 const AT_ONCE: usize = 32;
 
 /// The containers that the user may read, in order.
@@ -69,10 +70,13 @@ pub async fn create(
     ensure!(is_plain, NotImplemented, "directory buckets are not supported");
     let writer = bucket.writer(0).await?;
     futures::try_join!(bucket.reader.fresh(), writer.catch_up())?;
-    if !bucket.exists().await? {
+    let is_new = !bucket.exists().await?;
+    if is_new {
         let name = bucket.name.as_str();
         let is_valid = s3s::path::check_bucket_name(name) && !name.contains(".-") && !name.contains("-.");
         ensure!(is_valid, InvalidBucketName, "use 3 to 63 lower-case letters, digits, '.' or '-'");
+    }
+    if is_new || bucket.has_tombstone().await? {
         // In a new container this is the first record, and leaves no file.
         writer.session.delete(tombstone()).await?;
         writer.publish().await?;
@@ -93,17 +97,21 @@ pub async fn delete(
     request: S3Request<DeleteBucketInput>,
 ) -> Result<S3Response<DeleteBucketOutput>> {
     let writer = bucket.writer(0).await?;
-    let (mut listing, mut leftovers) = (bucket.existing().await?.list("", true)?, Vec::new());
+    let (view, mut leftovers) = (bucket.existing().await?.fixed().await?, Vec::new());
+    let mut listing = view.list("", true)?;
     while let Some(stat) = listing.next().await? {
         ensure!(!is_content(&stat), BucketNotEmpty, "the bucket still has {:?}", stat.path);
         leftovers.push(stat.path);
     }
     writer.catch_up().await?;
-    let mut queued = Vec::new();
-    for path in leftovers {
-        queued.push(writer.session.start_change(path, Change::Delete).await?);
-    }
-    try_join_all(queued).await?;
+    let (view, session) = (&view, &writer.session);
+    let remove = |path| async move {
+        match view.removal_of(&path).await? {
+            Some(removal) => removal.start(session).await?.await,
+            None => Ok(()),
+        }
+    };
+    stream::iter(leftovers).map(remove).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
     writer.session.put(tombstone(), Bytes::new()).await?;
     writer.publish().await?;
     flush_if_asked(&request.headers, &writer).await?;

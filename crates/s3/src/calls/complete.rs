@@ -2,19 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use plait_client::{Kind, Stat};
+use plait_client::{Hold, Kind};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart};
 use s3s::{S3Request, S3Response};
 
 use super::{flush_if_asked, reply};
-use crate::bucket::{self, Bucket, replaced_by};
+use crate::bucket::{self, Bucket, admit_put};
 use crate::checksum::{Algorithm, Checksum, field, with_checksum};
 use crate::conditions::Conditions;
 use crate::error::{Result, ensure, error};
 use crate::key::Key;
 use crate::object::{Digests, Object};
-use crate::sessions::WriteSession;
+use crate::sessions::{Seen, WriteSession};
 use crate::uploads::{Upload, UploadId, no_such_upload};
 use crate::xml;
 
@@ -100,7 +100,7 @@ impl Completion {
     }
 
     /// For the holder of the upload's claim.
-    async fn run(&self, writer: &WriteSession, replaced: Option<&Stat>) -> Result<Digests> {
+    async fn run(&self, writer: &WriteSession, seen: Seen) -> Result<Digests> {
         let view = writer.session.view().await?;
         let (upload, mut stored, present) = futures::try_join!(
             self.id.find(&view, &self.input.key),
@@ -117,14 +117,14 @@ impl Completion {
         ensure!(is_in_order, InvalidPartOrder, "the parts must be listed in rising order");
         let parts = select(&self.listed, &mut stored)?;
         let digests = self.digests(&upload, &parts)?;
-        self.conditions.check(present.as_ref())?;
+        let replaced = admit_put(&view, &seen, (&self.key, &self.conditions)).await?;
 
         let paths: Vec<_> = parts.into_iter().map(|part| part.stat.path).collect();
         let whole = view.concatenation(&paths).await?;
         let whole = whole.ok_or_else(|| error!(EntityTooLarge, "an object may have about 250 GiB"))?;
         let unused: Vec<_> =
             stored.into_values().map(|part| part.stat.path).chain([self.id.record()]).collect();
-        let attrs = digests.attrs(Kind::File, upload.meta, replaced);
+        let attrs = digests.attrs(Kind::File, upload.meta, replaced.as_ref());
         whole.rename(&writer.session, &self.key.path, attrs, unused).await?.await?;
         Ok(digests)
     }
@@ -140,11 +140,17 @@ pub async fn complete(
     let (id, key) = (UploadId::parse(&input.upload_id)?, Key::parse(&input.key)?);
     let (conditions, checksum) = (Conditions::of(&headers), Checksum::stated(&headers)?);
     let writer = bucket.writer(0).await?;
-    let seen = bucket.prepare(&writer, &[&key]).await?;
-    let replaced = replaced_by(&seen, &key)?;
-    let names = [id.record(), key.path.clone()];
+    let names = [id.claim(), (key.path.clone(), Hold::Exclusive)];
     let completion = Completion { id, key, conditions, listed, checksum, input };
-    let digests = writer.exclusively(&names, completion.run(&writer, replaced)).await?;
+    let digests = bucket
+        .change(
+            &writer,
+            &completion.key,
+            &names,
+            |_, seen| async { Ok(seen) },
+            |seen| completion.run(&writer, seen),
+        )
+        .await?;
     flush_if_asked(&headers, &writer).await?;
     let output = CompleteMultipartUploadOutput {
         bucket: Some(completion.input.bucket),

@@ -7,12 +7,11 @@ use http_body_util::StreamBody;
 use hyper::HeaderMap;
 use hyper::body::Frame;
 use hyper::header::{self, HeaderValue, IntoHeaderName};
-use plait_client::Download;
 use s3s::dto::*;
 use s3s::{Body, S3Request, S3Response};
 
 use super::reply;
-use crate::bucket::{self, Bucket};
+use crate::bucket::{self, Bucket, Chunks};
 use crate::conditions::{self, Conditions};
 use crate::error::{Error, Result, ensure, error};
 use crate::key::Key;
@@ -73,7 +72,7 @@ impl Wanted<'_> {
     }
 
     /// One read, unless it takes the object's attributes to tell where the bytes begin.
-    async fn open(&self, bucket: &Bucket<'_>) -> Result<Option<Download>> {
+    async fn open(&self, bucket: &Bucket<'_>) -> Result<Option<(Object, Chunks)>> {
         let reader = bucket.reader.fresh().await?;
         let Ok(key) = Key::parse(self.key) else { return Ok(None) };
         let is_plain = self.part.is_none() && !self.headers.contains_key(header::IF_RANGE);
@@ -99,11 +98,10 @@ impl Wanted<'_> {
             InvalidRequest,
             "give a range or a part, not both"
         );
-        let Some(Download { stat, chunks }) = self.open(bucket).await? else {
+        let Some((mut object, chunks)) = self.open(bucket).await? else {
             return Err(bucket.lacks_key().await);
         };
-        let (mut object, mut headers, mut date) =
-            (Object::from(stat), HeaderMap::with_capacity(8), Vec::new());
+        let (mut headers, mut date) = (HeaderMap::with_capacity(8), Vec::new());
         _ = object.modified().format(TimestampFormat::HttpDate, &mut date);
         set(&mut headers, header::LAST_MODIFIED, date);
         set(&mut headers, header::ETAG, format!("\"{}\"", object.digests.etag));
@@ -126,7 +124,7 @@ impl Wanted<'_> {
             set(&mut headers, checksum.algorithm.header(), checksum.value);
         }
         Ok(Found {
-            metadata: Some(metadata::to_response(object.stat.meta, &mut headers)),
+            metadata: Some(metadata::to_response(object.into_meta(), &mut headers)),
             headers,
             content_range: span
                 .filter(|_| len > 0)

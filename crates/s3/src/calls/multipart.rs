@@ -1,6 +1,7 @@
 //! Beginning a multipart upload, giving it parts, and aborting it.
 
-use plait_client::{Attrs, Bytes, Kind, Meta, Write};
+use futures::TryFutureExt;
+use plait_client::{Attrs, Bytes, Kind, Write};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response};
 
@@ -14,7 +15,7 @@ use crate::metadata;
 use crate::object::{Digests, timestamp};
 use crate::receive::{Expected, stated_len};
 use crate::sessions::WriteSession;
-use crate::uploads::{MOST_PARTS, Upload, UploadId, no_such_upload};
+use crate::uploads::{self, MOST_PARTS, Upload, UploadId, no_such_upload};
 use crate::xml;
 
 pub async fn create(
@@ -32,13 +33,13 @@ pub async fn create(
         _ => return Err(error!(InvalidRequest, "the checksum's type does not go with its algorithm")),
     };
     let writer = bucket.writer(0).await?;
-    replaced_by(&bucket.prepare(&writer, &[&key]).await?, &key)?;
     let id = UploadId::new(writer.session.site_time().await?);
     let upload = Upload { key: input.key.clone(), meta, algorithm, is_of_bytes };
     let checksum_type = upload.checksum_type();
-    let attrs = Attrs { meta: upload.into_record(), ..Attrs::default() };
-    writer.session.put_with(id.record(), Bytes::new(), attrs).await?;
-    writer.publish().await?;
+    let (attrs, key) = (Attrs { meta: upload.into_record(bucket.site()), ..Attrs::default() }, &key);
+    let admit = |_, seen| async move { replaced_by(&seen, key).map(drop) };
+    let put = |()| writer.session.put_with(id.record(), Bytes::new(), attrs).err_into();
+    bucket.change(&writer, key, &[], admit, put).await?;
     reply(CreateMultipartUploadOutput {
         bucket: Some(input.bucket),
         key: xml::echo(input.key),
@@ -79,7 +80,10 @@ impl<'a> Slot<'a> {
     ) -> Result<Timestamp> {
         futures::try_join!(self.upload(), async { Ok(writer.catch_up().await?) })?;
         // The object may turn out to be private.
-        let attrs = Attrs { mode: Some(0o600), ..digests.attrs(Kind::File, Meta::new(), None) };
+        let attrs = Attrs {
+            mode: Some(0o600),
+            ..digests.attrs(Kind::File, uploads::written_at(self.bucket.site()), None)
+        };
         let pending = staged.commit(self.id.part(self.number), Write::Put(attrs)).await?;
         let written = timestamp(pending.key().time);
         pending.await?;
@@ -138,10 +142,8 @@ pub async fn abort(
     let writer = bucket.writer(0).await?;
     bucket.existing().await?;
     let id = UploadId::parse(&request.input.upload_id)?;
-    let abort = async {
-        id.find(&writer.session.latest(), &request.input.key).await?.ok_or_else(no_such_upload)?;
-        id.delete(&writer).await
-    };
-    writer.exclusively(&[id.record()], abort).await?;
+    let (id, key) = (&id, &request.input.key);
+    let find = |view| async move { id.find(&view, key).await?.ok_or_else(no_such_upload) };
+    writer.change(&[id.claim()], find, |_| id.delete(&writer)).await?;
     reply(AbortMultipartUploadOutput::default())
 }

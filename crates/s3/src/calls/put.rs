@@ -1,12 +1,11 @@
 //! Putting an object in one request.
 
-use plait_client::Write;
 use plait_model::limits;
 use s3s::dto::{PutObjectInput, PutObjectOutput};
 use s3s::{S3Request, S3Response};
 
 use super::{flush_if_asked, reply};
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, start_put};
 use crate::checksum::{Checksum, with_checksum};
 use crate::conditions::Conditions;
 use crate::error::Result;
@@ -29,7 +28,9 @@ pub async fn put(
     let digests = expected.receive(&mut upload, (input.body, len), trailing_headers).await?;
     let target = (&key, &Conditions::of(&headers));
     bucket
-        .put(&writer, target, |old| upload.commit(&key.path, Write::Put(digests.attrs(kind, meta, old))))
+        .put(&writer, target, |old| {
+            start_put(&writer, upload, &key, digests.attrs(kind, meta, old.as_ref()), old)
+        })
         .await?;
     flush_if_asked(&headers, &writer).await?;
     let checksum_type = digests.checksum.as_ref().map(Checksum::kind);

@@ -9,7 +9,7 @@ use plait_client::{Claim, Path, Stat};
 use super::pins::Pin;
 use crate::aliases;
 use crate::backlog::Edit;
-use crate::errors::{Result, ensure};
+use crate::errors::{Result, ensure, errno};
 use crate::volume::Volume;
 
 impl Volume {
@@ -46,7 +46,7 @@ impl Volume {
         self.admit_removal(parent, &path).await?;
         self.preserve(&path).await?;
         let ino = self.state.lock().inodes.at(&path);
-        self.remove(&dir, &path, claim, pin)?.await?;
+        self.remove(&dir, &path, Edit::Delete, claim, pin)?.await?;
         self.clear_list(ino).await;
         self.free_lost_names().await;
         Ok(())
@@ -76,7 +76,9 @@ impl Volume {
         self.admit_removal(parent, &path).await?;
         // A file's listing is empty too, and other interfaces put one there without a claim.
         ensure(self.look(&path, |_, found| found).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
-        let removal = self.remove(&dir, &path, claim, pin)?;
+        self.drain().await;
+        let seen = self.session.latest().dir_as_seen(&path).await.map_err(errno)?;
+        let removal = self.remove(&dir, &path, Edit::RemoveDir(seen), claim, pin)?;
         let last = self.state.lock().writes.last();
         let announcing = async {
             self.acknowledged(last).await;
@@ -90,13 +92,13 @@ impl Volume {
         self: &Arc<Self>,
         dir: &Stat,
         path: &Path,
+        edit: Edit,
         claim: Claim,
         pin: Pin,
     ) -> Result<impl Future<Output = Result<()>> + use<>> {
         let state = &mut *self.state.lock();
         self.make_explicit(state, dir)?;
-        let (deleted, volume, name) =
-            (self.commit(state, path, None, Edit::Delete), self.clone(), path.clone());
+        let (deleted, volume, name) = (self.commit(state, path, None, edit), self.clone(), path.clone());
         let removal = async move {
             let _pin = pin;
             deleted.await.map(|()| volume.state.lock().inodes.unlink(&name))

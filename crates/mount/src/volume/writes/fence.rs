@@ -87,8 +87,9 @@ impl Fence {
 
     /// The error of an operation that may not be sent.
     pub fn stops(&self, op: &Op) -> Option<Errno> {
-        let makes_room = matches!(op.edit, Edit::Delete | Edit::Truncate(0) | Edit::Rewrite)
-            && self.clearing_after.is_some_and(|seq| op.seq > seq);
+        let makes_room =
+            matches!(op.edit, Edit::Delete | Edit::RemoveDir(_) | Edit::Truncate(0) | Edit::Rewrite)
+                && self.clearing_after.is_some_and(|seq| op.seq > seq);
         let passes = makes_room || matches!(op.witness, Witness::Nobody);
         self.losses.values().next().filter(|_| !passes).map(|loss| loss.errno)
     }

@@ -257,6 +257,9 @@ impl Volume {
         let Some(born) = target.born else {
             let change = |change| session.start_change(path, change);
             return match edit {
+                Edit::Put(attrs, _) if attrs.kind == Kind::Directory => {
+                    change(Change::set_dir(attrs, None)).await
+                }
                 Edit::Put(attrs, data) => session.start(path, Write::Put(attrs), data).await,
                 Edit::Append(data) => session.start(path, Write::Append, data).await,
                 Edit::WriteAt(offset, data) => session.start(path, Write::At(offset), data).await,
@@ -265,6 +268,7 @@ impl Volume {
                 Edit::SetAttrs { mode, mtime, meta } => change(Change::SetAttrs { mode, mtime, meta }).await,
                 Edit::Rewrite => change(Change::Rewrite).await,
                 Edit::Delete => change(Change::Delete).await,
+                Edit::RemoveDir(seen) => change(Change::MovedAway(seen)).await,
             };
         };
         let (pieces, nothing) = (Vec::new(), Vec::new());
@@ -277,7 +281,7 @@ impl Volume {
             Edit::Truncate(size) => (Amendment::Truncate { size }, nothing),
             Edit::SetAttrs { mode, mtime, meta } => (Amendment::SetAttrs { mode, mtime, meta }, nothing),
             Edit::Rewrite => (Amendment::Rewrite { seen: None }, nothing),
-            Edit::Put(..) | Edit::Delete => return Err(no_file()),
+            Edit::Put(..) | Edit::Delete | Edit::RemoveDir(_) => return Err(no_file()),
         };
         session.start_amending((path, born), &target.linked_names, amendment, data.into()).await
     }

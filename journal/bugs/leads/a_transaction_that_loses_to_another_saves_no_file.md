@@ -1,0 +1,13 @@
+# A transaction that lost had replaced the winner's file
+
+**Found by.** An independent test of Python and fsspec.
+
+**How it showed.** The loser raised for its manifest, and its table stood beside the winner's manifest.
+
+**Cause.** Each condition was tested in its own file's commit.
+
+**Fix.** The transaction first claims all its files in mode `"x"` or `"r+"` and tests them. It saves the others without claims of their own, since two transactions could otherwise wait for each other.
+
+**Cost.** None.
+
+**Test.** `tests/faults/leads/a_transaction_that_loses_to_another_saves_no_file.py`.

@@ -1,0 +1,15 @@
+# `rclone move` onto a link destroyed the data
+
+**Found by.** An independent test of the S3 endpoint.
+
+**How it showed.** `rclone move run7 latest`, where `latest` leads to `run7`, exited with 0 and left neither key.
+
+**Cause.** The link's keys had their targets' sizes, times and ETags. So rclone took them for copies, and only deleted the source.
+
+**Fix.** A key that leads through a link has an ETag and a metadata `mtime` of its own. rclone then copies first. That replaces a link to a file, and is refused below a link to a directory.
+
+**Still open.** With `--checksum` or `--size-only`, rclone falls back on the size. Only a false size or MD5 would differ, and either would fail every download. Refusing the delete would take an index from each file to its links.
+
+**Cost.** rclone has no MD5 for such a key.
+
+**Test.** `tests/faults/s3/moving_a_file_onto_its_link_keeps_the_bytes.py`.
