@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
-use plait_client::{Hold, Options, Path, Reader, Result, Session, Stat};
+use plait_client::{Hold, Options, Path, Reader, Recalled, Result, Session, Stat};
 use plait_model::access::KeyId;
 use plait_model::path::ancestors;
 use s3s::S3ErrorCode;
@@ -20,6 +22,8 @@ use crate::users::User;
 const TIMEOUT: Duration = Duration::from_secs(20);
 /// A session that no request has asked for in this time is closed.
 pub const IDLE: Duration = Duration::from_secs(60);
+/// No read lease lasts longer.
+const RECALL_PATIENCE: Duration = Duration::from_secs(2);
 /// In each pool.
 const MOST_SESSIONS: usize = 1024;
 /// The names and directories that one session claims at once. It may hold 8,192 locks of each kind.
@@ -115,6 +119,14 @@ impl WriteSession {
         self.publications.call(()).await
     }
 
+    /// A mount with a read lease would otherwise miss a published change for some milliseconds more.
+    async fn tell_mounts(&self, names: &[(Path, Hold)]) {
+        let changed = Recalled { is_dir: false, is_moved: true };
+        let recalls: Vec<_> =
+            names.iter().map(|(name, _)| self.session.recall(name, None, changed)).collect();
+        _ = tokio::time::timeout(RECALL_PATIENCE, join_all(recalls)).await;
+    }
+
     /// Makes a `write` that depends on a `look`, under a claim of `names`, and publishes it. The look has all that the site
     /// has published. Unless it only shares the names, it also has every write that had returned there.
     pub async fn change<S, T, L, W>(
@@ -155,7 +167,11 @@ impl WriteSession {
             Ok(found) => {
                 // After a failure the claim lasts until the write is settled, since that can still take effect.
                 let written = Box::pin(write(found)).await?;
-                futures::try_join!(claim.release_unbroken(), self.publish())?;
+                futures::try_join!(
+                    claim.release_unbroken(),
+                    self.publish(),
+                    self.tell_mounts(names).map(Ok)
+                )?;
                 Ok(written)
             }
             Err(error) => {
