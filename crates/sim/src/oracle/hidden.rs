@@ -195,6 +195,17 @@ impl Oracle {
         })
     }
 
+    /// Whether some floor lacked the write, and had a later put, delete or rename of its path. The records that would tell
+    /// whether it is void may be gone then.
+    fn came_under_a_floor(&self, path: &Path, key: OrderKey, write: OpId) -> bool {
+        let mut ends = self.files.writes(path);
+        ends.retain(|&(end, _, effect)| {
+            end > key && matches!(effect, None | Some(Effect::Put(_) | Effect::Delete))
+        });
+        let mut floors = self.floors.all.iter().map(|floor| self.passed(floor));
+        floors.any(|floor| !floor.has(write) && ends.iter().any(|&(_, end, _)| floor.has(end)))
+    }
+
     /// What is wrong with the list of a settled site with this view.
     pub fn mislisted(&mut self, view: &View, listed: &[Listed]) -> Option<String> {
         let (hidden, shown) = (self.hidden(view), self.shown(view));
@@ -210,13 +221,16 @@ impl Oracle {
             let (placed, writes) = (self.files.placed(&entry.path, &shown), self.files.writes(&entry.path));
             let is_whole = |&(key, op, effect): &(_, OpId, Option<&Effect>)| {
                 let is_void = matches!(effect, Some(Effect::ToFile(..)))
-                    && self.files.is_void(&entry.path, &shown, key, op);
+                    && (self.files.is_void(&entry.path, &shown, key, op)
+                        || self.came_under_a_floor(&entry.path, key, op));
                 placed.has(op) && !is_void && !self.files.metadata_only.contains_key(&op)
             };
             writes.iter().filter(|(key, ..)| key.time == entry.time).all(is_whole)
         };
-        let needless =
-            listed.iter().find(is_needless).map(|it| format!("{:?} is listed, and shows", it.path));
+        let needless = listed
+            .iter()
+            .find(is_needless)
+            .map(|it| format!("{:?} is listed at {} as {:?}, and shows", it.path, it.time, it.group));
         hidden.iter().filter(|_| needless.is_none()).for_each(|_| self.checks.count("lost writes"));
         needless
     }
