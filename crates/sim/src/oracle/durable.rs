@@ -149,13 +149,6 @@ impl Oracle {
         let site = self.sessions[self.history.ops[op].session].site;
         if self.has_held(super::Excuse::Blind(site), self.now) {
             self.confirmed.blindly.insert(op);
-            // Its late file may name writes that were superseded and freed. Each freeing was checked at its time.
-            let is_freed = |block: Block| self.disks.freed.of(block.lane).bytes_within(block.range()) > 0;
-            self.confirmed.flushed.retain(|&(write, _)| {
-                let records = self.history.ops[write].attempts.iter().flat_map(|it| &it.records);
-                !(self.files.renames_that_missed(write).any(|it| it == op)
-                    && records.flat_map(Record::blocks).any(is_freed))
-            });
         }
         if self.safe_ones()(op) {
             self.confirmed.acknowledged.insert(op);
@@ -342,10 +335,21 @@ impl Oracle {
         (self.files.lost_moved_data, self.files.orphans) = (moved_data, orphans);
     }
 
+    /// Whether all of the write's blocks were freed as superseded, and a site that could not know has put it in a late file.
+    fn is_revived_blindly(&self, write: OpId) -> bool {
+        let records = self.history.ops[write].attempts.iter().flat_map(|it| &it.records);
+        self.files.renames_that_missed(write).any(|rename| self.confirmed.blindly.has(rename))
+            && records.flat_map(Record::blocks).all(|it| self.disks.freed.of(it.lane).covers(&it.range()))
+    }
+
     /// An operator has declared ranges lost, which excuses nothing that a flush still covers.
     pub(super) fn check_declaration(&mut self) {
         let is_flushed = self.flushed_ones();
-        let lost = self.confirmed.flushed.iter().find(|&&(op, flusher)| !is_flushed(op, flusher));
+        let lost = self
+            .confirmed
+            .flushed
+            .iter()
+            .find(|&&(op, flusher)| !is_flushed(op, flusher) && !self.is_revived_blindly(op));
         require_eq!(lost.map(|&(op, _)| self.history.ops[op].key), None, "flush: it was declared lost");
         drop(is_flushed);
         // Only now do the earlier writes count again that a lost one had replaced. The site may rightly have freed

@@ -71,8 +71,22 @@ impl Oracle {
     }
 
     /// A disk of the site that had `cut` has been taken away.
-    pub fn cut_went_back(&mut self, site: SiteId, cut: Option<Arc<Cut>>) {
-        let had = self.within(&cut.unwrap_or_default().into());
+    pub(super) fn cut_went_back(&mut self, site: SiteId, cut: Option<Arc<Cut>>) {
+        self.take_back(site, &self.within(&cut.unwrap_or_default().into()));
+    }
+
+    /// A node that had `cut` is removed. It takes along only what none of the cuts has that are `left`.
+    pub fn cut_removed(&mut self, site: SiteId, cut: Option<Arc<Cut>>, left: &[Arc<Cut>]) {
+        let mut had = self.within(&cut.unwrap_or_default().into());
+        for stored in left.iter().map(|cut| self.within(&cut.clone().into())) {
+            had.retain(|op| !stored.has(op));
+        }
+        if had.iter().next().is_some() {
+            self.take_back(site, &had);
+        }
+    }
+
+    fn take_back(&mut self, site: SiteId, had: &OpSet) {
         self.freshness.site(site).taken_back.extend(had.iter());
         self.freshness.site(site).has_caught_up = false;
         self.freshness.rolled_back.extend(had.iter());

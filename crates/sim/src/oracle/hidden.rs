@@ -96,7 +96,7 @@ impl Oracle {
         }
     }
 
-    /// The bytes of a write that no disk has, since its site was destroyed, or lost disks and no node freed them.
+    /// The bytes of a write that no disk has, since its site was destroyed, or a disk with them was taken away and no node freed them.
     fn gone_by_faults(&self, op: OpId, path: &Path) -> Ranges {
         let (mut gone, mut left) = (Ranges::default(), Ranges::default());
         let records = self.history.ops[op].attempts.iter().flat_map(|it| &it.records);
@@ -108,7 +108,7 @@ impl Oracle {
                     let mut holders = self.disks.holders(block.lane, &range).chain([block.lane.author()]);
                     let is_freed = self.disks.freed.of(block.lane).bytes_within(block.range()) > 0;
                     holders.all(|node| self.destroyed.contains(&node.site))
-                        || (self.disks.has_lost_one(block.lane.author().site)
+                        || (self.disks.former.iter().any(|(_, disk, _)| disk.has(block.lane, &range))
                             && !self.exists(block.lane, &range)
                             && !is_freed)
                 });

@@ -84,8 +84,8 @@ impl Oracle {
         for (id, record) in self.history.records().filter(|(_, it)| it.blocks().any(|it| is_hit(&it))) {
             let op = &self.history.ops[id];
             let is_stuck = || op.returned.is_none() && self.is_behind_an_unshown_borrower(id, record);
-            // The floor has another attempt, which stands for this one.
-            let is_spare = unlost.has(id) && !self.floor_of(node).contains(record.at);
+            // No site has ever taken this attempt, and the floor has another that stands for it.
+            let is_spare = unlost.has(id) && !self.newest.values().any(|cut| cut.contains(record.at));
             if !record.lost && !is_spare && (self.is_timely(id) || !(op.leans || is_stuck())) {
                 let [live, still] = [&floor, &unlost].map(|shown| self.live_blocks(id, record, shown));
                 let needed = live.into_iter().find(|it| is_hit(it) && still.contains(it));

@@ -117,7 +117,9 @@ impl World {
     /// Writes the topology into the nodes' configuration, and starts the nodes that it adds.
     pub fn configure(&mut self, topology: Topology) {
         for node in self.nodes().into_iter().filter(|&node| topology.is_removed(node)) {
-            self.oracle.cut_went_back(node.site, self.hosts[&node].disk.cut());
+            let staying = self.nodes_of(node.site).into_iter().filter(|&it| !topology.is_removed(it));
+            let left: Vec<_> = staying.filter_map(|it| self.hosts[&it].disk.cut()).collect();
+            self.oracle.cut_removed(node.site, self.hosts[&node].disk.cut(), &left);
         }
         self.oracle.configured(&topology);
         self.topology = topology;
