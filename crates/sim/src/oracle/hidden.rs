@@ -223,7 +223,9 @@ impl Oracle {
                 let is_void = matches!(effect, Some(Effect::ToFile(..)))
                     && (self.files.is_void(&entry.path, &shown, key, op)
                         || self.came_under_a_floor(&entry.path, key, op));
-                placed.has(op) && !is_void && !self.files.metadata_only.contains_key(&op)
+                let lacks_bytes = |op: OpId| self.files.metadata_only.contains_key(&op);
+                let is_astray = matches!(effect, Some(Effect::ToFile(born, _)) if self.history.by_key.get(born).copied().is_some_and(lacks_bytes));
+                placed.has(op) && !is_void && !is_astray && !lacks_bytes(op)
             };
             writes.iter().filter(|(key, ..)| key.time == entry.time).all(is_whole)
         };
