@@ -22,7 +22,8 @@ use crate::{disk::Disk, error::Fault, read, segment::Segment};
 const MOST_COPIED: u64 = 32;
 /// A file is nearly dead if it frees this many bytes for each that is copied.
 const NEARLY_DEAD: u64 = 16;
-const LEAST_GAIN: u64 = 16 << 10;
+/// A file that would free less is not rewritten while it is new, however much of it is dead.
+const SMALL_GAIN: u64 = 16 << 10;
 /// What it is worth, in bytes, to have one file fewer.
 const FILE_WORTH: u64 = 64 << 10;
 /// A pack is merged with its neighbours while this many would fit in a segment.
@@ -61,7 +62,7 @@ impl Chain {
     }
 
     fn pays(&self) -> bool {
-        self.gain >= LEAST_GAIN.max(self.copied / MOST_COPIED)
+        self.gain > 0 && self.gain >= self.copied / MOST_COPIED
     }
 
     fn absorb(&mut self, next: Chain) {
@@ -130,7 +131,8 @@ impl Freeing<'_> {
     fn is_young(&self, chain: &Chain) -> bool {
         let unjudged = chain.held.bytes_within(self.unnamed.young..Offset::MAX);
         chain.gain < unjudged
-            || (chain.made.elapsed() < self.unnamed.patience && chain.gain < chain.copied * NEARLY_DEAD)
+            || (chain.made.elapsed() < self.unnamed.patience
+                && chain.gain < SMALL_GAIN.max(chain.copied * NEARLY_DEAD))
     }
 
     fn plan(&self) -> Vec<Chain> {
@@ -211,7 +213,7 @@ impl Freeing<'_> {
         };
         let gain = if !held.covers(&pack.range) {
             // A start would take its damaged frames for sound again.
-            pack.bytes.max(LEAST_GAIN)
+            pack.bytes.max(SMALL_GAIN)
         } else if self.unnamed_in(pack.range.clone()) > 0 {
             unnamed().unwrap_or(0)
         } else {

@@ -207,6 +207,20 @@ fn much_is_not_copied_for_a_little_and_young_data_waits() {
 }
 
 #[test]
+fn a_small_file_is_freed_too_once_it_is_no_longer_new() {
+    let (dir, batches) = (tempdir().unwrap(), lane(&[BLOCK]));
+    let (mut rig, dead) = (Rig::open(dir.path(), options(SEGMENT)), spans(&batches));
+    rig.write(&batches);
+    let lanes = vec![Unnamed { patience: Duration::from_secs(3600), ..unnamed(dead.clone(), u64::MAX) }];
+    rig.send(Job::Free { id: 5, lanes, permitted: true });
+    let put_off =
+        rig.wait(|it| if let Outcome::Freed { put_off, .. } = it { Some(put_off.len()) } else { None });
+    assert_eq!(put_off, 1);
+    rig.free(&dead, u64::MAX);
+    rig.check(&batches, &dead);
+}
+
+#[test]
 fn compacted_batches_are_shipped_to_another_disk() {
     let (dirs, batches) = ([tempdir().unwrap(), tempdir().unwrap()], small_files(100));
     let [mut from, mut to] = dirs.each_ref().map(|dir| Rig::open(dir.path(), options(64 * SEGMENT)));
