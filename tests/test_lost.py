@@ -144,7 +144,7 @@ def test_a_job_that_writes_to_a_file_that_it_has_unlinked_leaves_nothing(cluster
     assert container.encode() not in cluster.run("arden", "status", "--all").stdout
 
 
-def test_only_a_reader_lists_and_only_a_writer_dismisses(cluster, container, tmp_path):
+def test_only_a_reader_lists_and_only_the_owner_or_an_administrator_dismisses(cluster, container, tmp_path):
     write_in_vain(cluster, container, tmp_path, os.unlink, b"private")
     eventually(lambda: listed(cluster, "arden", container))
     [entry] = listed(cluster, "arden", container)
@@ -165,7 +165,10 @@ def test_only_a_reader_lists_and_only_a_writer_dismisses(cluster, container, tmp
         assert b"denied" in stranger(container, *args, code=1).stderr
     assert b"no lost write" in stranger("other", "--get", entry["id"], tmp_path / "none", code=1).stderr
     assert not (tmp_path / "none").exists()
-    writer(container, "--dismiss-all")
+    assert b"only dev or an administrator" in writer(container, "--dismiss", entry["id"], code=1).stderr
+    assert b"left 1 of other users" in writer(container, "--dismiss-all").stderr
+    assert listed(cluster, "arden", container) == [entry]
+    cluster.run("arden", "lost", container, "--dismiss-all")
     assert listed(cluster, "arden", container) == []
 
 

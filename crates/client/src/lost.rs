@@ -10,6 +10,7 @@ use plait_model::lost::{Dismissal, Form, Gaps, Group, Hidden, Id, LostQuery};
 use plait_model::status::Status;
 use plait_model::topology::ZoneId;
 use plait_model::{Change, LaneId, LogId, Path, Time, View};
+use plait_net::tls::Peer;
 use plait_protocol::Error;
 use plait_protocol::wire::client::{At, Call, Read, Value};
 
@@ -203,9 +204,20 @@ impl Session {
         })
     }
 
+    /// Whether the entry is its own user's or of an unknown one, or it has an administrator's credentials.
+    pub fn may_dismiss(&self, write: &LostWrite) -> bool {
+        match (self.0.config.get().map(|config| config.identity.peer()), &write.user) {
+            (Some(Peer::Client { principal, admin: false }), Some(user)) => principal == user,
+            _ => true,
+        }
+    }
+
     /// Takes them off the list at every site, but for writes that are later than their ids. The bytes of unsaved files and
-    /// void writes are then freed.
+    /// void writes are then freed. It dismisses none unless it [may](Self::may_dismiss) dismiss all.
     pub async fn dismiss(&self, writes: &[LostWrite]) -> Result<()> {
+        if let Some(LostWrite { id, user: Some(user), .. }) = writes.iter().find(|it| !self.may_dismiss(it)) {
+            return Err(Error::Denied(format!("only {user} or an administrator may dismiss {id}")));
+        }
         if let Some(config) = self.0.config.get().filter(|_| writes.iter().any(|it| it.zone != self.zone())) {
             for session in misplaced::sessions(config, self.container().as_str(), self.0.timeout).await? {
                 session.dismiss_in_its_zone(writes).await?;

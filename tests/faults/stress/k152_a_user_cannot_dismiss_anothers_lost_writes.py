@@ -1,4 +1,3 @@
-# xfail
 """The owner's job fails while it writes a private file, so its bytes are kept in `plait lost`. Another user, who may write the same container,
 has an unsaved file too, and tidies up with `plait lost c --dismiss-all`. History is a day long. The owner must still be able to get
 her bytes, from the list or by the id that she had noted. With `control` the other dismisses his own entry by its id."""

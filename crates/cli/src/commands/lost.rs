@@ -37,7 +37,7 @@ struct Action {
     /// Take these off the list at every site, and give up their bytes
     #[arg(long, num_args = 1.., value_name = "ID")]
     dismiss: Option<Vec<String>>,
-    /// Do that for all that are listed now
+    /// Do that for all of your own that are listed now, or as an administrator for everyone's
     #[arg(long)]
     dismiss_all: bool,
 }
@@ -71,8 +71,16 @@ impl Command {
                 Ok(())
             }
             Action { dismiss_all: true, .. } => {
+                let mut spared = 0;
                 while let page @ [_, ..] = &lost.next_page().await?[..] {
-                    session.dismiss(page).await?;
+                    let own: Vec<_> = page.iter().filter(|it| session.may_dismiss(it)).cloned().collect();
+                    spared += page.len() - own.len();
+                    session.dismiss(&own).await?;
+                }
+                if spared > 0 {
+                    eprintln!(
+                        "plait: left {spared} of other users, which only they or an administrator may dismiss"
+                    );
                 }
                 Ok(session.close().await?)
             }
