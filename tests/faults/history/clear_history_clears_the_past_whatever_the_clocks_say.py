@@ -1,4 +1,3 @@
-# xfail
 """`admin clear-history` runs on a machine whose clock is an hour fast. A file that is written and deleted afterwards must be
 in history. Variants: `slow` (that clock is an hour slow; a file that was deleted before must be gone), `control`."""
 

@@ -1,4 +1,3 @@
-# xfail
 """Brisk's clocks are 20 s ahead. Two jobs at Arden read Brisk's input, and put one path in turn. History must give both versions.
 
 With `control`, all clocks are right.

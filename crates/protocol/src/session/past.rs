@@ -18,6 +18,9 @@ const COLLAPSE_AT: usize = 1024;
 /// Forgetting what was already named only makes a later chunk name it again.
 const REMEMBER: usize = 4 * COLLAPSE_AT;
 
+/// A stamp goes up to this many nanoseconds beyond a time that is ahead of the clock. Limited credentials may go 100 µs beyond a cut.
+const SPREAD: Time = 1 << 16;
+
 /// Tells a cache which of a session's earlier answers it may still repeat: those to calls made when
 /// `views` was at least the present `news`. Their views had all that the session has seen since.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,6 +43,8 @@ pub struct Past {
     last: Option<Position>,
     /// The highest time seen or used.
     time: Time,
+    /// That is not a stamp of its own, so other sessions may go on from it too.
+    is_time_shared: bool,
     /// Shows that limited credentials came by that time honestly, to a site that has forgotten it.
     pub(super) allowance: Option<Allowance>,
     /// Shows that they came by dependencies honestly. Each is needed until an operation after that number is acknowledged.
@@ -70,6 +75,7 @@ impl Default for Past {
             basis: Basis { fresh: true, ..Basis::default() },
             last: None,
             time: 0,
+            is_time_shared: false,
             allowance: None,
             shown: Vec::new(),
             pending: FxHashMap::default(),
@@ -114,6 +120,7 @@ impl Past {
     }
 
     pub(super) fn observe(&mut self, time: Time) {
+        self.is_time_shared |= time > self.time;
         self.time = self.time.max(time);
     }
 
@@ -139,9 +146,15 @@ impl Past {
         self.shown.push((after, new));
     }
 
-    /// A time above all that the session has seen or used, and no earlier than `clock`.
-    pub(super) fn stamp(&mut self, clock: Time) -> Time {
-        self.time = clock.max(self.time.saturating_add(1));
+    /// A time above all that the session has seen or used, and no earlier than `clock`. History names a version by its time
+    /// alone, so sessions that have seen the same time go on from it by a step that depends on their random `id`.
+    pub(super) fn stamp(&mut self, clock: Time, id: u64) -> Time {
+        let step = if std::mem::take(&mut self.is_time_shared) {
+            id.wrapping_mul(self.time | 1) / (u64::MAX / SPREAD)
+        } else {
+            0
+        };
+        self.time = if clock > self.time { clock } else { self.time.saturating_add(1 + step) };
         self.time
     }
 

@@ -28,7 +28,7 @@ impl<W> Session<W> {
 
     /// A number that neither this session nor, in all likelihood, another has had.
     pub fn unique_number(&mut self) -> u64 {
-        self.id ^ self.past.stamp(0)
+        self.id ^ self.past.stamp(0, self.id)
     }
 
     /// A node that reaches no partner, or whose disk is full or stuck, refuses to tell the time, which

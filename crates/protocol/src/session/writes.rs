@@ -74,7 +74,7 @@ impl<W> Session<W> {
             let error = Error::Expired("the put that the rename follows".into());
             return self.events.push_back(Event::Done(waiter, Err(error)));
         }
-        let time = self.past.stamp(later(self.clock.0, now.saturating_sub(self.clock.1)));
+        let time = self.past.stamp(later(self.clock.0, now.saturating_sub(self.clock.1)), self.id);
         let locks = match self.locks.guarding(drafts.peek(), time) {
             Ok(locks) => locks,
             Err(error) => {

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use futures::future::join_all;
-use plait_client::Moment;
+use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
 use plait_model::access::Policy;
-use plait_model::history::{LengthSetting, Settings};
+use plait_model::history::{LengthSetting, Settings, times};
 use plait_model::{Container, Time};
 use plait_net::config::parse_history;
 use plait_net::deploy::next_time;
@@ -37,8 +36,8 @@ pub enum Command {
         /// CONTAINER or CONTAINER/PATH
         remote: Remote,
         /// Only those that had been replaced or deleted by this time: RFC 3339, or such as "2h ago"
-        #[arg(long, value_name = "TIME", default_value = "now")]
-        until: Moment,
+        #[arg(long, value_name = "TIME", default_value = "now", value_parser = time)]
+        until: String,
         #[command(flatten)]
         confirm: Confirm,
     },
@@ -49,6 +48,28 @@ pub struct Length(Option<Duration>);
 
 fn length(text: &str) -> Result<Length, String> {
     (text != "default").then(|| parse_history(text)).transpose().map(Length)
+}
+
+fn time(text: &str) -> Result<String, String> {
+    times::parse(text, 0).map(|_| text.into())
+}
+
+/// What `until` means by the times of the sites' writes. This machine's clock has no part in it, and nothing that is still
+/// to be written lies before it.
+async fn resolve(zone: &Zone, container: &str, until: &str) -> Result<Time> {
+    let sites = zone.topology.live_sites().filter(|site| zone.sessions.contains_key(&site.id));
+    let times = try_join_all(sites.map(async |site| {
+        let session = zone.session_in(site, container).await?;
+        session.refresh().await?;
+        anyhow::Ok((session.site_time().await?, session.highest_key().time))
+    }));
+    let times = times.await?;
+    let slowest =
+        times.iter().map(|&(now, _)| now).min().context("none of the container's sites answered")?;
+    let now = times.iter().map(|&(_, written)| written).fold(slowest, Time::max);
+    let time = times::parse(until, now).map_err(anyhow::Error::msg)?;
+    ensure!(time <= now, "that time is in the future: at the sites it is {}", times::format(now));
+    Ok(time)
 }
 
 impl Command {
@@ -66,21 +87,22 @@ impl Command {
             }
             Self::ClearHistory { remote: Remote { container, path, .. }, until, confirm, .. } => {
                 ensure!(container.snapshot.is_none(), "a snapshot has no history; name its container");
-                ensure!(until.time <= next_time(Time::MIN), "that time is in the future");
+                let (cluster, name) = (Cluster::open(&dir).await?, container.container.as_str());
+                let zone = cluster.zone(cluster.written().zone_of(name)).await;
+                let until = resolve(&zone, name, &until).await?;
                 confirm.ask(&format!("The earlier versions at {path:?} in {container} will be freed."))?;
-                history.cleared.insert(container.container.clone(), [(path.clone(), until.time)].into());
+                history.cleared.insert(container.container.clone(), [(path.clone(), until)].into());
                 if !path.is_root() {
-                    let (cluster, name) = (Cluster::open(&dir).await?, container.container.as_str());
-                    let zone = cluster.written().zone_of(name);
-                    if zone.is_placed() {
-                        return amend_zone(cluster.zone(zone).await, Policy { history, ..Policy::default() })
-                            .await;
+                    if zone.id.is_placed() {
+                        return amend_zone(zone, Policy { history, ..Policy::default() }).await;
                     }
                     ensure!(
                         cluster.topologies().all(|it| !it.zone_of(name).is_placed()),
                         "{name} is placed, and the directory does not know that: run `plait admin pull` first"
                     );
                 }
+                // Each locks the directory.
+                drop(cluster);
                 Everyone::open(&dir)?
             }
         };
