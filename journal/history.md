@@ -14,7 +14,7 @@ later, and all that history needs is to keep records and bytes for longer.
 | Stored cuts | Each state is one that the site showed | A log of cuts to keep and replicate, and the same time means another state at each site. |
 | **A second floor, which is a time for each container** | Any moment; the same answer at each settled site | A second judgement in each sweep. |
 
-Only the last was built. What the first floor would free and the second keeps is *archived*: a node that has it keeps it, and nobody seeks it. So history changes neither what counts as a copy nor what
+Only the last was built. What the first floor would free and the second keeps is *archived*: a node that has it keeps it, and one that lacks it asks only its own site. So history does not change what
 a flush needs. The second floor moves by marks of elapsed time, so a clock that jumps frees nothing. A read of the past holds no lease, and the index refuses it if it may have pruned a record that it needs.
 
 A path with a long past is judged again in each sweep until that past has expired.
@@ -22,7 +22,31 @@ A path with a long past is judged again in each sweep until that past has expire
 ## Giving way
 
 History takes at most half of the room that would be free without it, beyond a reserve. The first rule gave way only once the store called its room scarce. That is too late, since freeing takes a sweep.
-A disk that fills all the same gives up everything, and writes are retried meanwhile.
+
+The reach never goes back, so it may move only by facts. Three guesses each ended a day of history for good, and were replaced.
+
+**How much history takes.** Each shard summed the blocks of its dead records. Copies and renames share blocks, so 1,000 deleted copies of 32 MiB counted as 44 GB on disks that held 93 MiB.
+
+| Way | Outcome |
+| --- | --- |
+| Count a block once in each shard | The live file is usually in another shard, so its deleted copies still count. |
+| Scale each region's sums down to its dead bytes | A container of phantom bytes takes the blame for its neighbour's real ones. |
+| **The holder weighs the shards' lists** | Built. A byte counts if the disk has it and no list needs it, and for the list that keeps it longest. |
+
+A region is therefore listed again when its needed bytes change by a 64th, or the reach passes some of its history. After a restart a node learns of its history by 16 GiB a sweep, and gives up too little meanwhile.
+
+**What a full disk gives up.** It gave up everything, even 19 bytes. Two demands meet here: no writer may erase another container's past, and a full site must recover by deletes.
+
+| Way | Why not |
+| --- | --- |
+| Stop at a trifle | A runaway writer still erases every history above 64 MiB, to write a few seconds longer. |
+| A fixed share | A delete that fits in the share makes no room. |
+| Give way only in the container that grows | No node knows which one fills the disk, since most data may come from other sites. |
+
+So history has a fixed share, a sixteenth, in which what is deleted at a full site has no part. A node stores when its site filled, less a minute, since a delete can reach it before it finds out. The cost is up to a sixteenth of the capacity.
+One limit stays: a container's own deletes at a full site end its older history too, since a reach is one time.
+
+**How long it is.** A new cutter knew only the lengths of the nodes that it had heard. Each revision now carries all of them into the pledges.
 
 ## Conflicts
 

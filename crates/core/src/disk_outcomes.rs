@@ -45,8 +45,8 @@ impl Node {
             Outcome::Released { lane, ranges } => self.reclaimer.released(cx, lane, &ranges),
             Outcome::Truncated { .. } => unreachable!("the tail recovery awaits it"),
             Outcome::Thinner { lane, range } => outcomes::thinner(cx, lane, range),
-            Outcome::Freed { id, put_off, total, lacking } => {
-                self.reclaimer.sweeper.freed(cx, id, put_off, (total, lacking))
+            Outcome::Freed { id, put_off, total, lacking, stock } => {
+                self.reclaimer.sweeper.freed(cx, id, put_off, (total, lacking, stock))
             }
             Outcome::Scraps(scraps) => outcomes::scraps(cx, scraps),
             Outcome::Space { free, total } => outcomes::space(cx, free, total),

@@ -54,6 +54,7 @@ use self::round::topologies::Topologies;
 use self::round::voter::Voter;
 use self::ship::shipper::Shipper;
 use self::ship::standby::Standby;
+pub use self::state::archive::Footprint;
 pub use self::state::beat::next_batch;
 use self::state::context::Context;
 pub use self::state::io::*;

@@ -41,6 +41,13 @@ impl Node {
             excused: cx.disk().compaction.excused.clone(),
             gone: cx.disk().compaction.gone.clone(),
             metadata_only: cx.disk().compaction.metadata_only.clone(),
+            archived_sought: cx
+                .disk()
+                .compaction
+                .archived_sought
+                .iter()
+                .map(|(_, it)| it.end - it.start)
+                .sum(),
         };
         let checked = self.reclaimer.sweeper.checked(cx, poll.round.term);
         Progress { offers, indexed: self.shards.indexed(cx), node_report, tails, checked }

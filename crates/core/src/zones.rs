@@ -8,6 +8,7 @@ use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::wan::Demands;
 
 use crate::Node;
+use crate::state::archive::Footprint;
 
 impl Node {
     /// What the owner must send on every connection before any of the next outputs, if that has changed.
@@ -41,5 +42,14 @@ impl Node {
     /// Takes the [`Self::link_demands`] of the process's other nodes. A link's cap holds for them together.
     pub fn share_links(&mut self, others: &[&Demands]) {
         self.cx.share_links(others);
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        self.cx.disk().compaction.archive.footprint(self.cx.now())
+    }
+
+    /// Takes the footprints of the process's other nodes. History's room on the disk is for them together.
+    pub fn share_disk(&mut self, others: Vec<Footprint>) {
+        self.cx.share_disk(others);
     }
 }

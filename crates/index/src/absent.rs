@@ -29,6 +29,11 @@ impl<'a> Absent<'a> {
             || self.lost.iter().any(|lost| overlaps(lost, block.lane, &block.range()))
     }
 
+    /// When some of it was first declared lost.
+    pub fn declaration_of(&self, block: Block) -> Option<Time> {
+        self.lost.iter().find(|lost| overlaps(lost, block.lane, &block.range())).map(|lost| lost.time)
+    }
+
     /// Whether a release before 0.6.0 declared some of it lost.
     pub fn has_undated_loss_of(&self, block: Block) -> bool {
         self.lost.iter().any(|lost| lost.time == 0 && overlaps(lost, block.lane, &block.range()))

@@ -22,6 +22,7 @@ mod history;
 mod key;
 mod late;
 mod marks;
+mod partial;
 mod piece_map;
 mod priority;
 mod query;

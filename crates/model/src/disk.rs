@@ -6,12 +6,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Counts, Policy};
+use crate::archived::{self, Archived};
 use crate::batch::{Batch, Outline};
 use crate::cut::Elsewhere;
+use crate::history::Amount;
 use crate::ranges::LaneRanges;
 use crate::retained::Pledged;
 use crate::terms::Terms;
-use crate::usage::{Judged, Listed};
+use crate::usage::{Judged, Region};
 use crate::{Cut, LaneId, NodeId, Offset, Ranges, Topology};
 
 /// Pairs a job with its outcome.
@@ -45,7 +47,7 @@ pub struct Unnamed {
     pub lane: LaneId,
     pub ranges: Judged,
     /// Blocks that stay although they are unused there.
-    pub archived: Vec<Listed>,
+    pub archived: BTreeMap<Region, Vec<Archived>>,
     /// Data before this stays, even if it is unnamed.
     pub spared: Offset,
     /// Data from here on is too young to have been judged.
@@ -62,10 +64,39 @@ impl Unnamed {
     /// What may go of the `unused` bytes in [`Self::ranges`]. With a damaged list, nothing.
     pub fn dead_of(&self, mut unused: Ranges) -> Ranges {
         unused.remove(0..self.spared);
-        match self.archived.iter().map(Listed::ranges).collect::<Option<Vec<_>>>() {
-            Some(lists) if lists.is_empty() => unused,
-            Some(lists) => unused.without(&Ranges::union(lists.concat())),
-            None => Ranges::default(),
+        archived::union(self.archived.values().flatten())
+            .map(|kept| unused.without(&kept))
+            .unwrap_or_default()
+    }
+}
+
+/// What a disk has of the archived blocks, and what it lacks of them.
+#[derive(Debug, Default)]
+pub struct Stock {
+    /// The room that history takes in each region that was judged.
+    pub amounts: BTreeMap<Region, Vec<Amount>>,
+    pub lacking: Vec<Lack>,
+}
+
+impl Stock {
+    /// Adds a lane, of which the batches in `held` are on the disk. `lacks` finds what those lack of some ranges.
+    pub fn add(
+        &mut self,
+        unnamed: &Unnamed,
+        unused: &Ranges,
+        held: &Ranges,
+        lacks: impl Fn(&Ranges) -> Vec<Lack>,
+    ) {
+        for (&region, lists) in &unnamed.archived {
+            let all = archived::union(lists).unwrap_or_default();
+            let due: Ranges =
+                all.iter().flat_map(|it| unused.within(it)).flat_map(|it| held.within(it)).collect();
+            let lacking = if due.is_empty() { Vec::new() } else { lacks(&due) };
+            let mut freeable =
+                due.without(&Ranges::union(lacking.iter().flat_map(|it| it.bytes.iter()).collect()));
+            freeable.remove(0..unnamed.spared);
+            self.amounts.insert(region, archived::weigh(lists, |range| freeable.bytes_within(range)));
+            self.lacking.extend(lacking.into_iter().map(|lack| Lack { is_archived: true, ..lack }));
         }
     }
 }
@@ -78,6 +109,8 @@ pub struct Lack {
     pub bytes: Ranges,
     /// Those bytes, each widened up to the next data that the disk has. Adjacent batches without any make one range.
     pub bare: Ranges,
+    /// No view needs them, so they are sought only within the site and nothing waits for them.
+    pub is_archived: bool,
 }
 
 impl Lack {
@@ -85,7 +118,7 @@ impl Lack {
     pub fn new(lane: LaneId, batches: Range<Offset>, bytes: Ranges, kept: &Ranges) -> Self {
         let bare =
             kept.gaps(batches.clone()).iter().filter(|gap| bytes.bytes_within(gap.clone()) > 0).collect();
-        Self { lane, batches, bytes, bare }
+        Self { lane, batches, bytes, bare, is_archived: false }
     }
 }
 
@@ -221,6 +254,7 @@ pub enum Outcome {
         put_off: Vec<(LaneId, Range<Offset>)>,
         total: u64,
         lacking: Vec<Lack>,
+        stock: Stock,
     },
     /// Answers each [`Job::Release`] with the batches that are no longer held.
     Released {

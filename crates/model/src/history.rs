@@ -1,7 +1,7 @@
 //! History: the versions that a site keeps after the floor has passed them, so that it can be read as of an earlier time.
 //!
 //! The state as of a time is a view without the records that are stamped later. Stamps follow causality, and an atomic
-//! change has one, so that state is closed. No flush, repair or other site depends on any of this.
+//! change has one, so that state is closed. No flush or other site depends on any of this.
 
 mod query;
 pub mod seen;
@@ -14,12 +14,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::query::{Action, AsOf, HistoryQuery, Step, Steps};
-use crate::{Container, Cut, Path, Time};
+use crate::{Container, Cut, NodeId, Path, Time};
 
 /// Neighbouring marks differ by about this part of their age, so history may last that much longer than it must.
 const MARKS_APART: u32 = 16;
 /// A container's amounts are gathered into about so many.
-const AMOUNTS: u64 = 16;
+pub const AMOUNTS: u64 = 16;
 
 /// The earliest times that can be read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +153,9 @@ impl History {
         (self.reach, self.marks) = (reach.into(), marks);
     }
 }
+
+/// The length that each of a site's nodes was last known to be configured with.
+pub type Lengths = BTreeMap<NodeId, Duration>;
 
 /// The later of two settings wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

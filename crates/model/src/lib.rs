@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod activity;
+pub mod archived;
 pub mod batch;
 pub mod bounded;
 pub mod byte_mask;

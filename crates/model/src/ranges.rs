@@ -79,9 +79,7 @@ impl Ranges {
     }
 
     pub fn without(&self, removed: &Ranges) -> Ranges {
-        let mut rest = self.clone();
-        removed.iter().for_each(|range| rest.remove(range));
-        rest
+        self.iter().flat_map(|range| removed.gaps(range).0).collect()
     }
 
     /// The parts of the set that are in `bounds`.

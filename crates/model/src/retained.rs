@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::history::History;
+use crate::history::{History, Lengths};
 use crate::layered::Layered;
 use crate::ranges::LaneRanges;
 use crate::{Container, Cut, LaneCut, LaneId, LogId, Offset, Position, View, codec};
@@ -125,6 +125,7 @@ pub struct Pledge {
     pub prepared_floor: Arc<Cut>,
     pub retained: Arc<Retained>,
     pub history: Arc<History>,
+    pub lengths: Arc<Lengths>,
 }
 
 impl Pledge {
@@ -174,6 +175,8 @@ pub struct Intact {
 pub struct Pledged {
     pub pledge: Pledge,
     pub intact: Intact,
+    /// The time of the site's cut shortly before it filled up, until the disk has recovered.
+    pub filled: Option<crate::Time>,
 }
 
 fn hash(lanes: &Layered<LaneId, LaneCut>) -> u64 {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::history::Amount;
+use crate::archived::Archived;
 use crate::{LaneId, Offset, Ranges, codec};
 
 /// A fixed stretch of a lane, for which use is counted.
@@ -37,14 +37,14 @@ impl Region {
 pub struct Usage {
     /// A block counts once for each record that names it.
     pub bytes: u64,
+    /// The part of those that is [archived](crate::archived).
+    pub archived_bytes: u64,
     /// Where those are that the site must have, if that was asked and there was room to list them.
     pub ranges: Option<Listed>,
-    /// Likewise the others, if there are any. A holder keeps them, and does not seek them.
-    pub archived: Option<Listed>,
+    /// Likewise the others. No flush waits for those.
+    pub archived: Vec<Archived>,
     /// Those that the site's cut shows, if that was asked.
     pub shown: Option<Listed>,
-    /// What history keeps there, but for the bytes that a rename took along.
-    pub history: Vec<Amount>,
     /// The end of the last record in each lane that has named a block there.
     pub named_by: BTreeMap<LaneId, Offset>,
 }

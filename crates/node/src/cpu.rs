@@ -52,7 +52,7 @@ pub async fn meter(shared: Arc<Shared>, cores: usize) {
         placed.iter().chain([&shared]).for_each(|node| node.handle([Input::Cpu(cpu)]));
         // The last that stops must no longer count.
         if std::mem::replace(&mut has_shared, !placed.is_empty()) {
-            shared.zones.share_links(&shared);
+            shared.zones.share(&shared);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
-use plait_core::{Clocks, ConnId, Input, Node, Output, Principal, Setup, Vitals};
+use plait_core::{Clocks, ConnId, Footprint, Input, Node, Output, Principal, Setup, Vitals};
 use plait_model::access::Policy;
 use plait_model::disk::{Job, Outcome};
 use plait_model::topology::ZoneId;
@@ -229,6 +229,14 @@ impl Shared {
 
     pub fn link_demands(&self) -> Demands {
         self.core().node.link_demands()
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        self.core().node.footprint()
+    }
+
+    pub fn share_disk(&self, others: Vec<Footprint>) {
+        self.core().node.share_disk(others);
     }
 
     pub fn share_links(&self, others: &[&Demands]) {

@@ -115,11 +115,13 @@ impl Zones {
         find(&*timeout(STARTING, running.wait_for(|all| find(all).is_some())).await.ok()?.ok()?)
     }
 
-    /// Tells every node of the process what the others want of the links between sites.
-    pub fn share_links(&self, main: &Arc<Shared>) {
+    /// Tells every node of the process what the others want of the links between sites, and of the disk.
+    pub fn share(&self, main: &Arc<Shared>) {
         let nodes = [vec![main.clone()], self.all()].concat();
         let demands: Vec<_> = nodes.iter().map(|node| node.link_demands()).collect();
+        let footprints: Vec<_> = nodes.iter().map(|node| node.footprint()).collect();
         for (at, node) in nodes.iter().enumerate() {
+            node.share_disk([&footprints[..at], &footprints[at + 1..]].concat());
             node.share_links(&Vec::from_iter(demands[..at].iter().chain(&demands[at + 1..])));
         }
     }

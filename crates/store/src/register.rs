@@ -46,7 +46,7 @@ impl Stored for Cut {
 }
 
 impl Stored for Pledged {
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
         compat::pledge::read(slot)

@@ -1,14 +1,13 @@
-# A write fails with "no space" while another placement's history has the room
+# A write failed for room that a placed container's history was giving up
 
-**Found by.** An independent test of the operator's tools.
+**Found by.** An independent test of placement.
 
-**How it showed.** Disks of 128 MiB had no file, and 44 MiB of a placed container's history. `plait put` of 85 MiB into an ordinary container failed after a second with
-"no space". The manual says that history gives way before a site fills, and that a write which meets a full disk meanwhile waits for the room. It takes plain use.
-2 of 2 runs failed, and 0 of 2 in which nothing was placed.
+**How it showed.** A put of 85 MiB got "no space" on disks of 128 MiB that had no file.
 
-**Cause.** By reading: all zones of a node share one disk, but each has its own `Archive`. The check for room in `crates/core/src/home/write/writes.rs` asks only its own zone's
-`will_make_room`, and so refuses for good. Each zone also takes its own half of the free room, so several placements together keep more history than the manual says.
+**Cause.** Each zone has its own account of history, though all share one disk.
 
-**Fix.** Open. Not tried. Write again once history has given way, or shorten it with `plait admin history`.
+**Fix.** The zones of a process tell each other what their history takes and whether it is giving way. Its room is for them together, and the largest gives way first.
 
-**Test.** `tests/faults/placement/a_write_waits_for_a_placed_containers_history.py`.
+**Cost.** None measured.
+
+**Test.** tests/faults/placement/a_write_waits_for_a_placed_containers_history.py

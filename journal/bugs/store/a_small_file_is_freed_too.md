@@ -5,7 +5,7 @@
 **How it showed.** `freed_bytes` stayed 2 to 5 KB short of the 10 MiB that had died.
 
 **Cause.** The kernel splits a large write at the pages of the program's buffer, so its last piece has under 4 KiB. Now and then that piece began a new segment,
-and nothing followed it. A node rewrote no file for a gain under 16 KiB, so those bytes stayed on the disk, also after `clear-history`. A search of the disks for the write's last bytes found them in 7 of the first 36 runs.
+and nothing followed it. A node rewrote no file for a gain under 16 KiB, so those bytes stayed on the disk, also after `clear-history`. A search of the disks for the write's last bytes found them in 14 of 80 runs.
 The first guess, that a pack's own bytes were counted, was wrong.
 
 **Fix.** Any file is rewritten once a thirty-second of it is dead. For a gain under 16 KiB it first waits until it is 30 s or four windows old.

@@ -1,4 +1,3 @@
-# xfail
 """A file is deleted by mistake, and history keeps it. An append is void, its path is written anew, and `plait lost` keeps it. A bit has
 flipped in one copy of each, which the node notices while the other holder is down for 15 s. The site then calls itself healthy, so the
 operator replaces that other holder's disk. Both must still be readable. The control neither deletes the file nor writes the path anew."""

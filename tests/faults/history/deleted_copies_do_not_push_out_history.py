@@ -1,4 +1,3 @@
-# xfail
 """A job makes copies of a reference file, which share its bytes, and deletes them again. The disks stay nearly empty, so
 a file that was deleted just before must still be in history. Variant: `control` (no copies)."""
 

@@ -1,4 +1,3 @@
-# xfail
 """One node of three is set to a day of history, and the others to none. The longest must hold. A file is deleted, and that
 node, which makes the cuts, is stopped for 10 s. The file must still be in history. Variant: `control` (all have a day)."""
 

@@ -1,4 +1,3 @@
-# xfail
 """One node of a site has `history = "1day"`, and the others have 2 s. The manual says that the longest holds. A file
 is deleted, and stays in history. Then that node is restarted, and is down for 15 s. The file must still be in
 history. With `control`, the node is not restarted."""

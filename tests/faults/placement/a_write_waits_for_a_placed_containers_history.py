@@ -1,4 +1,3 @@
-# xfail
 """A third of each disk is the history of a placed container. A put into another container needs that room.
 
 History gives way before a site fills, and the put must wait for that. In the control no container is placed."""

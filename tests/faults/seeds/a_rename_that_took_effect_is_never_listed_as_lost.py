@@ -1,4 +1,3 @@
-# xfail
 """A node is paused with renames in its sockets. Their sessions move to other nodes, where the renames succeed.
 
 The targets are then replaced. After a retention window the node resumes, and stores its own copies of the renames.

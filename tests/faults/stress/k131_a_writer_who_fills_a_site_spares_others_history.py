@@ -1,4 +1,3 @@
-# xfail
 """A small file is deleted in `results`. Then a user who may write only `scratch` uploads until both sites are full, and
 deletes her files again. The deleted file takes 19 bytes, so giving it up makes no room. It must still be in history at
 some site. With `control` she stops at a quarter of the room."""

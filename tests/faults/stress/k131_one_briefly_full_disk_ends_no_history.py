@@ -1,4 +1,3 @@
-# xfail
 # needs root
 """A site has three nodes, each on a disk of its own. A small file is deleted. Another program fills one of the three disks
 for a few seconds, and removes its file again. The other two stay nearly empty, and the site takes writes throughout. The

@@ -1,4 +1,3 @@
-# xfail
 """Arden flushes `log`. A job appends more than fits at Brisk, renames `log` to `log.old` and begins a new `log`. Arden is
 lost, and the operator declares lost what the status lists. The flushed part of the log is then only in `plait lost`. Brisk
 gets larger disks. The job is run again there, and rotates its log as before. Nobody dismisses anything, so the flushed part must still be

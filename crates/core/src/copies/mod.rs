@@ -8,6 +8,7 @@ pub mod outcomes;
 mod refill;
 mod relief;
 pub mod repair;
+mod shortage;
 mod supplier;
 mod surplus;
 mod surveyor;
@@ -28,6 +29,9 @@ use self::surplus::Surplus;
 use self::surveyor::Surveyor;
 use self::sweeper::Sweeper;
 use crate::state::context::Context;
+use crate::state::pace::Every;
+
+const REVIEW_EVERY: Duration = ms(100);
 
 /// The time from one sweep to the next.
 fn interval(cx: &Context) -> Duration {
@@ -55,12 +59,13 @@ pub struct Reclaimer {
     pub supplier: Supplier,
     pub surplus: Surplus,
     surveyors: BTreeMap<ShardId, Surveyor>,
+    reviewing: Every,
 }
 
 impl Reclaimer {
     pub fn new(cx: &Context) -> Self {
-        let (supplier, surplus, surveyors) = Default::default();
-        Self { sweeper: Sweeper::new(cx), supplier, surplus, surveyors }
+        let (supplier, surplus, surveyors, reviewing) = Default::default();
+        Self { sweeper: Sweeper::new(cx), supplier, surplus, surveyors, reviewing }
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Sweep) {
@@ -89,6 +94,9 @@ impl Reclaimer {
         self.surveyors.retain(|shard, _| replicas.iter().any(|(open, _)| open == shard));
         for &(shard, _) in replicas.iter().filter(|(_, ready)| *ready) {
             self.surveyors.entry(shard).or_insert_with(|| Surveyor::new(cx.now(), shard)).tick(cx);
+        }
+        if self.reviewing.due(cx.now(), REVIEW_EVERY) {
+            shortage::review(cx);
         }
         self.supplier.release(cx);
         self.sweeper.tick(cx);

@@ -1,4 +1,4 @@
-//! Fetches the bytes that records name and a disk lacks, from any holder at any site.
+//! Fetches the bytes that records name and a disk lacks, from any holder at any site. Archived ones come only from its own.
 //!
 //! It asks for as much at a time as comes within a second, and keeps an answer however late that is.
 
@@ -74,7 +74,7 @@ impl Seeker {
     pub fn seek(&mut self, cx: &mut Context, mut lacks: Vec<Lack>) {
         // A full disk only finds out whether the bytes still exist.
         lacks.retain(|lack| !(cx.disk().is_full() && is_on_offer(cx, lack)));
-        lacks.sort_by_cached_key(|lack| (!is_gone(cx, lack), cx.random()));
+        lacks.sort_by_cached_key(|lack| (!is_gone(cx, lack), !lack.is_archived, cx.random()));
         let gone = lacks.partition_point(|lack| is_gone(cx, lack));
         lacks.drain(..gone.saturating_sub(MOST_AT_ONCE));
         self.waiting = (lacks, cx.now() + BEGIN_WITHIN);
@@ -95,11 +95,16 @@ impl Seeker {
             let holders = cx
                 .directory()
                 .holders(lack.lane)
+                .filter(|(node, _)| !lack.is_archived || (node.site == cx.me().site && *node != cx.me()))
                 .filter(|(_, held)| held.bytes_within(lack.batches.clone()) > 0);
             let (mut holders, absent): (Vec<_>, Vec<_>) =
                 holders.map(|(node, _)| node).partition(|&node| cx.directory().is_up(node));
             holders.sort_by_key(|&node| (node.site == cx.me().site, node.number ^ cx.me().number));
-            let sees_all = absent.is_empty() && knows_every_node_report(cx);
+            let sees_all = absent.is_empty()
+                && match lack.is_archived {
+                    true => cx.members().all(|node| has_spoken(cx, node)),
+                    false => knows_every_node_report(cx),
+                };
             self.go_on(cx, Search { lack, holders, is_thorough: true, sees_all });
         }
     }
@@ -117,6 +122,10 @@ impl Seeker {
             cx.send_on(holder, Channel::Bulk, Message::Sweep(seek));
             self.searches
                 .insert(id, (search, Asked { at: cx.now(), holder, process: process_of(cx, holder) }));
+        } else if search.lack.is_archived {
+            if search.is_thorough && search.sees_all {
+                cx.disk_mut().compaction.give_up_archived(*lane, bytes);
+            }
         } else if search.is_thorough
             && (search.sees_all || was_sought_in_vain(cx, &search.lack))
             && !is_gone(cx, &search.lack)
@@ -202,13 +211,16 @@ fn is_on_offer(cx: &Context, lack: &Lack) -> bool {
     })
 }
 
-/// Whether every site is heard, and each of its nodes has said what it holds. After a site's restart, those that
-/// have yet to start are listed with empty node reports.
+/// Whether the node has said what it holds. After a site's restart, those that have yet to start are listed with empty
+/// node reports.
+fn has_spoken(cx: &Context, node: NodeId) -> bool {
+    cx.directory().listings().get(&node).is_some_and(|it| !it.node_report.lanes.is_empty())
+}
+
+/// Whether every site is heard, and each of its nodes has spoken.
 fn knows_every_node_report(cx: &Context) -> bool {
-    let has_spoken =
-        |node| cx.directory().listings().get(&node).is_some_and(|it| !it.node_report.lanes.is_empty());
     cx.other_sites().all(|site| cx.directory().contacts().get(&site.id).is_some_and(|it| it.reachable))
-        && cx.topology().live_sites().flat_map(|site| site.member_ids()).all(has_spoken)
+        && cx.topology().live_sites().flat_map(|site| site.member_ids()).all(|node| has_spoken(cx, node))
 }
 
 /// A disk takes one form of each batch at a time, and several holders may each have a part of it.

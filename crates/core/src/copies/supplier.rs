@@ -62,6 +62,7 @@ impl Supplier {
             let missed =
                 supply.lack.bytes.within(batch.header.data()).collect::<Ranges>().without(&wanted.ranges);
             if supply.asker.site == cx.me().site
+                && !supply.lack.is_archived
                 && !missed.is_empty()
                 && !self.doubted.of(lane).covers(&range)
                 && cx.disk().compaction.lacks().of(lane).bytes_within(range.clone()) == 0

@@ -174,7 +174,7 @@ fn part_for(question: &Question, survey: &Survey) -> Survey {
     let of_lane = |&lane| survey.range(Region { lane, number: 0 }..=Region { lane, number: u64::MAX });
     let usage = |(&region, usage): (&Region, &Usage)| {
         let ranges = usage.ranges.as_ref().filter(|_| question.listed.contains(&region)).cloned();
-        let archived = ranges.as_ref().and(usage.archived.clone());
+        let archived = if ranges.is_some() { usage.archived.clone() } else { Vec::new() };
         let shown = usage.shown.as_ref().filter(|_| question.asks_what_shows).cloned();
         (usage.bytes > 0).then(|| {
             (
@@ -184,7 +184,7 @@ fn part_for(question: &Question, survey: &Survey) -> Survey {
                     ranges,
                     archived,
                     shown,
-                    history: usage.history.clone(),
+                    archived_bytes: usage.archived_bytes,
                     named_by: usage.named_by.clone(),
                 },
             )

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::disk::{Job, JobId, Lack, Unnamed};
-use plait_model::history::{self, Amount};
+use plait_model::archived::Archived;
+use plait_model::disk::{Job, JobId, Lack, Stock, Unnamed};
 use plait_model::ranges::LaneRanges;
 use plait_model::topology::Topology;
 use plait_model::usage::{Judged, Listed, Region, Survey};
@@ -18,7 +18,7 @@ use plait_protocol::wire::sweep::{Finding, Haste, Question, Sweep};
 use plait_protocol::{Now, ms};
 
 use super::refill::{self, Seeker};
-use super::{differ, interval, is_scarce};
+use super::{differ, interval, is_scarce, shortage};
 use crate::state::context::Context;
 
 /// Regions whose blocks one sweep lists.
@@ -37,10 +37,26 @@ const MOST_SILENCES: u32 = 3;
 /// The time between sweeps, and between reminders, while something waits for them.
 const HURRIED: Duration = ms(200);
 
+/// The bytes that records name in a region. A block counts once for each.
+#[derive(Clone, Copy, Default)]
+struct Used {
+    all: u64,
+    /// Without those that are archived.
+    needed: u64,
+}
+
+impl Used {
+    fn is_close_to(self, now: Used) -> bool {
+        [(self.all, now.all), (self.needed, now.needed)]
+            .iter()
+            .all(|&(then, now)| then.abs_diff(now) <= then / CHANGE)
+    }
+}
+
 /// A region as it was when the disk was last told of it.
 struct Settled {
     held: u64,
-    used: u64,
+    used: Used,
     at: Now,
 }
 
@@ -48,10 +64,10 @@ struct Settled {
 struct Tally {
     /// The bytes held below the floor.
     held: u64,
-    used: u64,
+    used: Used,
     /// `None` if a shard has blocks that it did not list.
     blocks: Option<Vec<Listed>>,
-    archived: Vec<Listed>,
+    archived: Vec<Archived>,
     /// A record that the last sweep had not met may name a block that has been freed here.
     is_named_anew: bool,
     /// A record that is lost, or that a retired site left stranded, may name it. Only some replicas have those,
@@ -76,7 +92,6 @@ struct Asking {
     tallies: BTreeMap<Region, Tally>,
     /// What the revision's cut shows in the regions where the holder may lack bytes, while all shards have said.
     shown: BTreeMap<Region, Vec<Listed>>,
-    history: Vec<Amount>,
     /// No answer has gone by an earlier revision than the holder's.
     exact: bool,
 }
@@ -87,7 +102,6 @@ struct Freeing {
     revision: Arc<Revision>,
     checked: LaneRanges,
     shown: BTreeMap<Region, Vec<Listed>>,
-    history: Vec<Amount>,
 }
 
 #[derive(Default)]
@@ -200,13 +214,18 @@ impl Sweeper {
 
     /// The regions to list, those that count for no flush first.
     fn due(&mut self, cx: &Context, revision: &Revision, tallies: &BTreeMap<Region, Tally>) -> Vec<Region> {
+        let compaction = &cx.disk().compaction;
         self.settled.retain(|region, settled| {
             tallies.get(region).is_some_and(|now| now.held == settled.held)
                 && cx.now() < settled.at + LIST_AGAIN_AFTER
+                && !compaction.archive.is_passed(*region, &revision.history.reach)
         });
         let mut doubtful = self.named_anew.clone();
-        doubtful.extend(regions_of(&cx.disk().compaction.lacks()));
-        let is_unsettled = |region: &Region| cx.may_free(revision) && !self.settled.contains_key(region);
+        doubtful.extend(regions_of(&compaction.lacks()));
+        let incomplete: BTreeSet<_> = regions_of(&compaction.archived_sought).collect();
+        let is_unsettled = |region: &Region| {
+            incomplete.contains(region) || (cx.may_free(revision) && !self.settled.contains_key(region))
+        };
         let mut due: Vec<_> =
             tallies.keys().copied().filter(|it| doubtful.contains(it) || is_unsettled(it)).collect();
         due.sort_by_key(|&region| (!doubtful.contains(&region), Some(region) <= self.cursor));
@@ -226,7 +245,7 @@ impl Sweeper {
             for (region, part) in below_floor.flat_map(|range| Region::split(lane, range)) {
                 let empty = Tally {
                     held: 0,
-                    used: 0,
+                    used: Used::default(),
                     blocks: Some(Vec::new()),
                     archived: Vec::new(),
                     is_named_anew: false,
@@ -235,6 +254,7 @@ impl Sweeper {
                 tallies.entry(region).or_insert(empty).held += part.end - part.start;
             }
         }
+        cx.disk_mut().compaction.archive.keep_only(|region| tallies.contains_key(region));
         let (due, compaction) = (self.due(cx, &revision, &tallies), &cx.disk().compaction);
         let swept = self.swept.as_ref().filter(|it| it.term == revision.term).map(|it| it.id);
         let has_deaths = self.freed_by.as_ref().is_none_or(|last| differ(&revision, last));
@@ -243,6 +263,7 @@ impl Sweeper {
             && !tallies.is_empty())
             || !compaction.in_doubt().is_empty()
             || !compaction.gone.is_empty()
+            || !compaction.archived_sought.is_empty()
             || (compaction.is_compacted && swept != Some(revision.id));
         if !has_work {
             self.asks_again = false;
@@ -279,7 +300,6 @@ impl Sweeper {
             awaited,
             tallies,
             shown,
-            history: Vec::new(),
             exact: true,
         })
     }
@@ -314,7 +334,7 @@ impl Sweeper {
     }
 
     fn conclude(&mut self, cx: &mut Context, asking: Asking) {
-        let Asking { question, revision, tallies, shown, history, exact, .. } = asking;
+        let Asking { question, revision, tallies, shown, exact, .. } = asking;
         let (floor, permitted) = (&revision.retained.floor, cx.may_free(&revision));
         assert!(
             cx.is_caught_up() && cx.floor().pledge.retained.floor.covers(floor),
@@ -334,7 +354,7 @@ impl Sweeper {
             Unnamed {
                 lane,
                 ranges,
-                archived: Vec::new(),
+                archived: BTreeMap::new(),
                 spared,
                 young: floor.upto(lane),
                 patience,
@@ -346,8 +366,7 @@ impl Sweeper {
             let (lane, Range { start, end }) = (region.lane, region.range());
             let compacted = start..end.min(self.floor.upto(lane));
             let is_named_anew = self.named_anew.contains(&region);
-            let is_same = |settled: &Settled| settled.used.abs_diff(used) <= settled.used / CHANGE;
-            let is_settled = self.settled.get(&region).is_some_and(is_same)
+            let is_settled = self.settled.get(&region).is_some_and(|it| it.used.is_close_to(used))
                 && !(is_named_by_a_loss && has_deaths && is_scarce(cx));
             // A region that nothing names has an empty list, asked for or not.
             let Some(blocks) =
@@ -374,7 +393,7 @@ impl Sweeper {
                 unnamed.checked.insert(stretch.clone());
             }
             unnamed.ranges.0.push((stretch, blocks));
-            unnamed.archived.extend(archived);
+            unnamed.archived.insert(region, archived);
         }
         // Above the floor a copy should have all of its data.
         for (lane, range) in in_doubt.iter().chain(cx.disk().compaction.gone.iter()) {
@@ -403,7 +422,7 @@ impl Sweeper {
         cx.submit(Job::Free { id: job, lanes: lanes.into_values().collect(), permitted });
         // An earlier revision's cut may have shown less.
         let shown = if exact { shown } else { BTreeMap::new() };
-        self.freeing = Some(Freeing { job, revision, checked, shown, history });
+        self.freeing = Some(Freeing { job, revision, checked, shown });
     }
 
     /// `total` is how much the disk has freed of all that it holds.
@@ -412,15 +431,17 @@ impl Sweeper {
         cx: &mut Context,
         id: JobId,
         put_off: Vec<(LaneId, Range<Offset>)>,
-        (total, lacking): (u64, Vec<Lack>),
+        (total, mut lacking, stock): (u64, Vec<Lack>, Stock),
     ) {
         cx.disk_mut().freed = total;
-        let Some(Freeing { revision, checked, shown, history, .. }) = self.freeing.take_if(|it| it.job == id)
-        else {
+        let Some(Freeing { revision, checked, shown, .. }) = self.freeing.take_if(|it| it.job == id) else {
             return;
         };
         let (may_free, lasts) = (cx.may_free(&revision), cx.now() + interval(cx) * 4);
-        cx.disk_mut().compaction.archive.note(history, may_free, lasts);
+        let has_room = !cx.disk().is_full();
+        let archived = cx.disk_mut().compaction.review_archived(&stock, has_room);
+        cx.disk_mut().compaction.archive.note(stock.amounts, may_free, lasts);
+        shortage::review(cx);
         put_off.into_iter().for_each(|(lane, range)| self.unsettle(lane, range));
         let open = || lacking.iter().filter(|it| !refill::is_gone(cx, it));
         let metadata_only: LaneRanges = open().map(|it| (it.lane, it.batches.clone())).collect();
@@ -443,6 +464,7 @@ impl Sweeper {
             cx.save_pledge();
         }
         (self.floor, self.swept) = (revision.retained.floor.clone(), Some(revision));
+        lacking.extend(archived);
         self.seeker.seek(cx, lacking);
     }
 
@@ -467,11 +489,8 @@ impl Asking {
                 None => _ = self.shown.remove(&region),
             }
             let Some(tally) = self.tallies.get_mut(&region) else { continue };
-            tally.used += usage.bytes;
-            // The holder may have only a part of the region.
-            let length = floor.upto(region.lane).min(region.range().end) - region.range().start;
-            let share = |bytes| (u128::from(bytes) * u128::from(tally.held) / u128::from(length)) as u64;
-            self.history.extend(usage.history.into_iter().map(|it| Amount { bytes: share(it.bytes), ..it }));
+            tally.used.all += usage.bytes;
+            tally.used.needed += usage.bytes.saturating_sub(usage.archived_bytes);
             tally.archived.extend(usage.archived);
             tally.is_named_by_a_loss |= usage.named_by.iter().any(may_be_lost);
             tally.is_named_anew |= usage.named_by.iter().any(|(&lane, &end)| end > self.since.upto(lane));
@@ -480,6 +499,5 @@ impl Asking {
                 (blocks, _) => *blocks = None,
             }
         }
-        history::gather(&mut self.history);
     }
 }

@@ -186,6 +186,11 @@ pub fn describe(
         short_of_copies_bytes: shortages
             .iter()
             .map(|shortage| shortage.range.end - shortage.range.start)
+            .chain(
+                roster
+                    .reports()
+                    .filter_map(|(node, _)| Some(roster.listing(node)?.node_report.archived_sought)),
+            )
             .sum(),
         missing: if has_looked { missing } else { Vec::new() },
         gaps: if has_looked { gaps } else { Vec::new() },

@@ -147,7 +147,7 @@ impl Member {
             history: HistoryProposedFloor {
                 length: cx.floor().history,
                 bytes: cx.disk().compaction.archive.bytes(),
-                reach: cx.disk().compaction.archive.reach(cx.disk().space(), cx.disk().is_full()),
+                reach: cx.disk().compaction.archive.reach(cx.now()),
                 leased: leases.of_readers(&survey.goal),
             },
         };

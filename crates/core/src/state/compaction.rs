@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use plait_model::disk::{Lack, Stock};
 use plait_model::ranges::LaneRanges;
 use plait_model::retained::Intact;
-use plait_model::{Cut, LaneId, Offset, Ranges};
+use plait_model::{Cut, LaneId, Offset, Ranges, Time};
 
 use super::archive::Archive;
 
@@ -30,17 +31,25 @@ pub struct Compaction {
     pub excused: LaneRanges,
     /// The batches in which the last sweep found those, each whole, so that a repair can begin and end at them.
     pub metadata_only: LaneRanges,
+    /// The archived bytes that it lacks and that the site may have, and those for which it has asked there in vain.
+    pub archived_sought: LaneRanges,
+    archived_gone: LaneRanges,
     /// What sweeps leave for the sake of history.
     pub archive: Archive,
 }
 
 impl Compaction {
-    pub fn new(compacted: LaneRanges, Intact { horizon, checked, gone }: Intact) -> Self {
+    pub fn new(
+        compacted: LaneRanges,
+        Intact { horizon, checked, gone }: Intact,
+        filled: Option<Time>,
+    ) -> Self {
         Self {
             is_compacted: !compacted.is_empty(),
             horizon,
             unchecked: compacted.without(&checked),
             gone,
+            archive: Archive::new(filled),
             ..Self::default()
         }
     }
@@ -60,9 +69,40 @@ impl Compaction {
 
     /// The disk no longer holds the range.
     pub fn forget(&mut self, lane: LaneId, range: Range<Offset>) {
-        let Self { unchecked, checking, sought, gone, excused, metadata_only, .. } = self;
-        for ranges in [unchecked, checking, sought, gone, excused, metadata_only] {
+        let Self {
+            unchecked,
+            checking,
+            sought,
+            gone,
+            excused,
+            metadata_only,
+            archived_sought,
+            archived_gone,
+            ..
+        } = self;
+        for ranges in
+            [unchecked, checking, sought, gone, excused, metadata_only, archived_sought, archived_gone]
+        {
             ranges.remove(lane, range.clone());
+        }
+    }
+
+    /// Takes what a sweep has found, and gives the archived bytes to seek.
+    pub fn review_archived(&mut self, stock: &Stock, has_room: bool) -> Vec<Lack> {
+        let mut lacks = stock.lacking.clone();
+        lacks.iter_mut().for_each(|it| it.bytes = it.bytes.without(self.archived_gone.of(it.lane)));
+        lacks.retain(|it| has_room && !it.bytes.is_empty());
+        stock.amounts.keys().for_each(|region| self.archived_sought.remove(region.lane, region.range()));
+        self.archived_sought
+            .extend(lacks.iter().flat_map(|it| it.bytes.iter().map(|range| (it.lane, range))));
+        lacks
+    }
+
+    /// No other holder at the site has these archived bytes.
+    pub fn give_up_archived(&mut self, lane: LaneId, bytes: &Ranges) {
+        for range in bytes.iter() {
+            self.archived_sought.remove(lane, range.clone());
+            self.archived_gone.insert(lane, range);
         }
     }
 
@@ -85,7 +125,7 @@ impl Compaction {
     /// What to store. It names the copies that it speaks for, since others may reach the disk before the next does.
     pub fn intact(&self, held: &BTreeMap<LaneId, Ranges>) -> Intact {
         let all = held.iter().flat_map(|(&lane, ranges)| ranges.iter().map(move |range| (lane, range)));
-        let checked = all.collect::<LaneRanges>().without(&self.in_doubt());
+        let checked = all.collect::<LaneRanges>().without(&self.in_doubt()).without(&self.archived_sought);
         Intact { horizon: self.horizon.clone(), checked, gone: self.gone.clone() }
     }
 }

@@ -128,7 +128,10 @@ impl Context {
         let founders = topology.sites.iter().map(|site| site.id).filter(|_| topology.version == 1);
         let mut rng = StdRng::from_seed(setup.seed);
         let pledged = setup.disk.pledge.unwrap_or_default();
-        let disk = DiskState::new(setup.disk.held, Compaction::new(setup.disk.compacted, pledged.intact));
+        let disk = DiskState::new(
+            setup.disk.held,
+            Compaction::new(setup.disk.compacted, pledged.intact, pledged.filled),
+        );
         let incarnation = rng.next_u64();
         let io = Io {
             now: clocks.now,

@@ -62,6 +62,7 @@ impl Context {
         }
         self.lift_prepared_floor(&revision.retained.floor);
         (self.floor.pledge.history, self.floor.revised) = (revision.history.clone(), Some(self.now()));
+        self.floor.pledge.lengths = revision.lengths.clone();
         self.floor.latest = Some(revision);
         self.save_pledge();
     }
@@ -87,7 +88,11 @@ impl Context {
         self.floor.saving.push_back((id, self.floor.latest.clone()));
         self.submit(Job::SavePledge {
             id,
-            pledge: Arc::new(Pledged { pledge: self.floor.pledge.clone(), intact }),
+            pledge: Arc::new(Pledged {
+                pledge: self.floor.pledge.clone(),
+                intact,
+                filled: self.disk.compaction.archive.filled(),
+            }),
         });
         self.wake_now();
     }

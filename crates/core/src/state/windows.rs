@@ -26,6 +26,11 @@ impl Window {
         }
     }
 
+    /// The latest published cut that it remembers from `age` ago or earlier.
+    pub fn before(&self, now: Now, age: Duration) -> Option<&Arc<Cut>> {
+        self.history.iter().rfind(|&&(at, _)| at + age <= now).map(|(_, cut)| cut)
+    }
+
     /// The published cut of a window ago, if the node has run that long.
     pub fn goal(&self, now: Now) -> Option<&Arc<Cut>> {
         self.history.front().filter(|&&(at, _)| at + self.length <= now).map(|(_, cut)| cut)

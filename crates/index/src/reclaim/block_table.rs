@@ -6,12 +6,11 @@
 use std::collections::BTreeSet;
 
 use plait_model::Block;
-use plait_model::history::Amount;
 use plait_model::usage::{Region, Survey, Usage};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::blocks::{Amounts, Blocks};
+use super::blocks::Blocks;
 use super::scratch::Scratch;
 use super::sorter::Use;
 use crate::error::Result;
@@ -45,7 +44,7 @@ struct Count {
     /// The bytes on which verdicts have come since they were last counted.
     revised: u64,
     /// As of that count.
-    history: Vec<Amount>,
+    archived: u64,
 }
 
 pub struct BlockTable {
@@ -70,23 +69,21 @@ impl BlockTable {
         }
     }
 
-    fn in_use(entries: &Scratch<Region>, region: Region) -> Result<(Blocks, Vec<Amount>)> {
+    fn in_use(entries: &Scratch<Region>, region: Region) -> Result<Blocks> {
         let entries: Vec<Entry> = entries.read(region)?;
         let revisions =
             entries.iter().enumerate().filter(|(_, entry)| !matches!(entry.word, Word::Entered(_)));
         let last: FxHashMap<_, _> = revisions.map(|(at, entry)| ((entry.piece, entry.start), at)).collect();
-        let (mut blocks, mut amounts) = (Blocks::default(), Amounts::default());
+        let mut blocks = Blocks::default();
         for (at, entry) in entries.iter().enumerate() {
             if let Word::Entered(how) | Word::Kept(how) = &entry.word
                 && last.get(&(entry.piece, entry.start)).is_none_or(|&last| last == at)
             {
                 let from = region.range().start + u64::from(entry.start);
-                let range = from..from + u64::from(entry.len);
-                amounts.add(&range, how);
-                blocks.add(range, how);
+                blocks.add(from..from + u64::from(entry.len), how);
             }
         }
-        Ok((blocks, amounts.finish()))
+        Ok(blocks)
     }
 
     /// Lists up to `room` blocks in the `listed` regions.
@@ -99,15 +96,15 @@ impl BlockTable {
         for (&region, count) in &mut self.counts {
             let (is_listed, mut usage) = (listed.contains(&region), Usage::default());
             if is_listed || count.revised > count.bytes / REVISED {
-                let (blocks, history) = Self::in_use(&self.entries, region)?;
-                *count = Count { bytes: blocks.bytes(), revised: 0, history };
+                let blocks = Self::in_use(&self.entries, region)?;
+                *count = Count { bytes: blocks.bytes(), revised: 0, archived: blocks.archived_bytes() };
                 if is_listed && blocks.count() <= room {
                     room -= blocks.count();
                     blocks.list_in(&mut usage);
                 }
             }
             if count.bytes > 0 {
-                survey.insert(region, Usage { bytes: count.bytes, history: count.history.clone(), ..usage });
+                survey.insert(region, Usage { bytes: count.bytes, archived_bytes: count.archived, ..usage });
             } else {
                 self.entries.remove(region);
             }

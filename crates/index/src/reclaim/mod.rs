@@ -12,6 +12,7 @@ mod pruned;
 mod scratch;
 mod sorter;
 mod suspects;
+mod twins;
 mod usage_map;
 
 use std::collections::BTreeSet;

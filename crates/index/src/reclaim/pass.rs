@@ -5,9 +5,10 @@ use plait_model::history::History;
 use plait_model::usage::{Region, Survey, Usage};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::blocks::{Amounts, Blocks};
+use super::blocks::Blocks;
 use super::pruned::{PRUNED_BY, Pruned};
 use super::sorter::{Floor, Sorter, Use};
+use super::twins::Twins;
 use super::{Inquiry, UsageMap};
 use crate::error::Result;
 use crate::key;
@@ -18,7 +19,7 @@ use crate::table::Sieve;
 struct Count {
     bytes: u64,
     blocks: Option<Blocks>,
-    history: Amounts,
+    archived_bytes: u64,
 }
 
 /// What a pass has found. It does not rest on the usage map, which has no room on a full disk.
@@ -28,6 +29,7 @@ pub struct Pass {
     room: usize,
     /// The keys of the dead records that have parts.
     dead_in_parts: FxHashSet<Box<[u8]>>,
+    twins: Twins,
 }
 
 impl Pass {
@@ -39,9 +41,15 @@ impl Pass {
             .map(|&region| (region, Count { blocks: Some(Blocks::default()), ..Count::default() }));
         let floor = Floor::of(inquiry.retained);
         let (room, mut sorter) = (inquiry.tuning.listed_blocks, Sorter::new(inquiry, &floor));
-        let mut pass = Self { regions: listed.collect(), room, dead_in_parts: FxHashSet::default() };
+        let mut pass = Self {
+            regions: listed.collect(),
+            room,
+            dead_in_parts: FxHashSet::default(),
+            twins: Twins::default(),
+        };
         usage_map.fill(inquiry, &mut |key, record, position, enter| {
             let matters = sorter.keeps(key::name_of(key), record, position)?;
+            pass.twins.meet(key::name_of(key), record.key, matters);
             if sorter.may_keep_bytes() {
                 record.blocks(inquiry.table, key::name_of(key), |bytes, block| {
                     if let Some(how) = sorter.use_of(record, bytes.clone(), block) {
@@ -61,7 +69,7 @@ impl Pass {
         for (region, range) in Region::split(block.lane, block.range()) {
             let count = self.regions.entry(region).or_default();
             count.bytes += range.end - range.start;
-            count.history.add(&range, how);
+            count.archived_bytes += if *how == Use::Needed { 0 } else { range.end - range.start };
             match &mut count.blocks {
                 Some(blocks) if self.room > 0 => {
                     self.room -= 1;
@@ -73,13 +81,15 @@ impl Pass {
         }
     }
 
-    /// Removes dead records from the table, and says how many. Any that stay are harmless.
+    /// Removes dead records from the table, and says how many it has met. Any that stay are harmless.
     pub fn prune(&self, inquiry: &Inquiry, left: &History) -> Result<usize> {
         let floor = Floor::of(inquiry.retained);
         let (mut sorter, mut removed) = (Sorter::new(inquiry, &floor), 0);
         let mut keeps = |key: &[u8], value: &[u8]| {
             if key::is_part(key) {
-                return Ok(key != PRUNED_BY && !self.dead_in_parts.contains(key::record_of_part(key)));
+                return Ok(key != PRUNED_BY
+                    && (!self.dead_in_parts.contains(key::record_of_part(key))
+                        || self.twins.has(key::record_of_part(key))?));
             }
             let Some((mut record, position)) = Record::in_row(key, value)? else { return Ok(true) };
             record.look_for(inquiry.table, key::name_of(key), inquiry.absent())?;
@@ -87,7 +97,7 @@ impl Pass {
             // A record and its parts go together.
             let stays = if record.in_parts { !self.dead_in_parts.contains(key) } else { matters };
             removed += usize::from(!stays);
-            Ok(stays)
+            Ok(stays || self.twins.has(key)?)
         };
         inquiry.table.prune(Sieve {
             first: (PRUNED_BY, &Pruned::row(inquiry.retained, left, inquiry.lost)),
@@ -97,8 +107,8 @@ impl Pass {
     }
 
     pub fn into_survey(self) -> Survey {
-        let usage = |Count { bytes, blocks, history }| {
-            let mut usage = Usage { bytes, history: history.finish(), ..Usage::default() };
+        let usage = |Count { bytes, blocks, archived_bytes }| {
+            let mut usage = Usage { bytes, archived_bytes, ..Usage::default() };
             blocks.into_iter().for_each(|blocks| blocks.list_in(&mut usage));
             usage
         };

@@ -26,10 +26,8 @@ pub struct Past<'a> {
     leased: Option<&'a Cut>,
     /// The earliest time after the reach of a record so far that may supersede others.
     superseded: Option<Time>,
-    /// The last record above that ended or emptied the file is a rename, so another path may have the same bytes.
-    is_renamed: bool,
-    /// What [`Self::until`] and [`Self::takes_room`] say.
-    last: (Option<Time>, bool),
+    /// What [`Self::until`] says.
+    until: Option<Time>,
     counts: bool,
     /// A rename above is one that the lower floor lacks. The judge would find it in the table, and leave writes to its late file.
     has_later_rename: bool,
@@ -42,7 +40,7 @@ pub struct Past<'a> {
 impl<'a> Past<'a> {
     /// `retained` has no snapshots.
     pub fn new(history: &'a History, retained: &'a Retained, absent: Absent<'a>) -> Self {
-        let (name, container, reach, leased, superseded, is_renamed, last, counts) = Default::default();
+        let (name, container, reach, leased, superseded, until, counts) = Default::default();
         let (floor, judge) = (&*retained.floor, Judge::new(retained, absent));
         Self {
             history,
@@ -53,8 +51,7 @@ impl<'a> Past<'a> {
             reach,
             leased,
             superseded,
-            is_renamed,
-            last,
+            until,
             counts,
             writer: (None, false),
             has_later_rename: false,
@@ -70,7 +67,7 @@ impl<'a> Past<'a> {
         name.clone_into(&mut self.name);
         let reach = |container| self.history.reach.of_path(container, key::path_of(name));
         self.reach = self.container.as_ref().map_or(Time::MAX, reach);
-        (self.superseded, self.is_renamed, self.writer, self.has_later_rename) = Default::default();
+        (self.superseded, self.writer, self.has_later_rename) = Default::default();
         self.has_blind_write = false;
     }
 
@@ -86,12 +83,9 @@ impl<'a> Past<'a> {
             self.begin(name);
         }
         let own = Some(record.key.time).filter(|&time| time > self.reach);
-        self.last = (self.superseded.or(own), !self.is_renamed);
+        self.until = self.superseded.or(own);
         if supersedes(&record.change) && self.floor.contains(position) {
             self.superseded = own.or(self.superseded);
-        }
-        if supersedes(&record.change) && !record.change.has_offset() {
-            self.is_renamed = record.moved_data.as_ref().is_some_and(|it| !it.ranges.is_empty());
         }
         self.note_writer(record, position.lane.author().site, own.is_some());
         let is_leased = |cut: &Cut| !record.partners.iter().chain([&position]).all(|&it| cut.contains(it));
@@ -135,11 +129,6 @@ impl<'a> Past<'a> {
 
     /// The reach at which the last record may first die. `None` if only a lease keeps it.
     pub fn until(&self) -> Option<Time> {
-        self.last.0
-    }
-
-    /// Whether its end would probably free its bytes.
-    pub fn takes_room(&self) -> bool {
-        self.last.1
+        self.until
     }
 }

@@ -2,14 +2,16 @@
 
 use std::ops::Range;
 
-use plait_model::{Block, Container, Position, Retained, Time, View};
+use plait_model::archived::Expiry;
+use plait_model::{Block, Position, Ranges, Retained, View};
 use serde::{Deserialize, Serialize};
 
 use super::Inquiry;
 use super::past::Past;
+use crate::absent::Absent;
 use crate::error::Result;
+use crate::partial;
 use crate::record::{Record, Sight};
-
 use crate::verdict::Judge;
 use crate::void_writes::VoidWrites;
 
@@ -18,9 +20,8 @@ use crate::void_writes::VoidWrites;
 pub enum Use {
     /// A site that lacks it fetches it, and confirms no flush meanwhile.
     Needed,
-    /// Those who have it keep it. Nothing waits for it, so it may turn out so after it was freed.
-    /// If history takes room for it, this is its container, and the reach at which it may go.
-    Archived(Option<(Container, Time)>),
+    /// A site that has it keeps its copies. Nothing waits for it, so it may turn out so after it was freed.
+    Archived(Option<Expiry>),
 }
 
 /// An inquiry's floor, in the forms that a [`Sorter`] borrows.
@@ -35,12 +36,15 @@ impl Floor {
 /// Takes records in the order of the table.
 pub struct Sorter<'a> {
     inquiry: &'a Inquiry<'a>,
+    bare: &'a Retained,
     present: Judge<'a>,
     past: Past<'a>,
     void_writes: VoidWrites<'a>,
     /// Of the last record: whether a view may apply it, and whether it is kept as a void write.
     counts: bool,
     is_void: bool,
+    /// Its bytes that stay because its others are lost.
+    survivors: Ranges,
     /// Only history keeps it, or some of its bytes.
     is_past: bool,
 }
@@ -52,6 +56,8 @@ impl<'a> Sorter<'a> {
             VoidWrites::new(table, Sight { view: floor, lost }, |at| !retained.is_abandoned(at));
         Self {
             inquiry,
+            bare,
+            survivors: Ranges::default(),
             present: Judge::new(retained, inquiry.absent()),
             past: Past::new(inquiry.history, bare, inquiry.absent()),
             is_past: false,
@@ -75,7 +81,19 @@ impl<'a> Sorter<'a> {
         }
         let is_void = self.void_writes.keeps(name, record)? && !is_abandoned;
         self.is_void = is_void && record.is_kept_if_void;
-        let stays = matters || self.is_past || is_void || self.void_writes.rests_on(record);
+        let Inquiry { table, lost, .. } = *self.inquiry;
+        self.survivors = partial::survivors(
+            table,
+            name,
+            record,
+            self.bare,
+            Absent::declared(if is_abandoned { &[] } else { lost }),
+        )?;
+        let stays = matters
+            || !self.survivors.is_empty()
+            || self.is_past
+            || is_void
+            || self.void_writes.rests_on(record);
         if stays {
             self.void_writes.keep_beginning_of(record);
         }
@@ -86,11 +104,11 @@ impl<'a> Sorter<'a> {
     pub fn use_of(&mut self, record: &Record, bytes: Range<u64>, block: Block) -> Option<Use> {
         if self.counts && self.present.shows(&record.change, bytes.clone(), block) {
             Some(Use::Needed)
-        } else if self.is_void {
+        } else if self.is_void || self.survivors.bytes_within(bytes.clone()) > 0 {
             Some(Use::Archived(None))
         } else if self.past.shows(&record.change, bytes, block) {
             self.is_past = true;
-            Some(Use::Archived(self.expiry().filter(|_| self.past.takes_room())))
+            Some(Use::Archived(self.expiry()))
         } else {
             None
         }
@@ -98,11 +116,11 @@ impl<'a> Sorter<'a> {
 
     /// Whether any bytes of the last record may stay.
     pub fn may_keep_bytes(&self) -> bool {
-        self.counts || self.is_void || self.past.counts()
+        self.counts || self.is_void || !self.survivors.is_empty() || self.past.counts()
     }
 
     /// When to judge the last record again, if history keeps some of it. It comes after [`Self::use_of`].
-    pub fn expiry(&self) -> Option<(Container, Time)> {
+    pub fn expiry(&self) -> Option<Expiry> {
         let until = self.past.until().filter(|_| self.is_past)?;
         Some((self.past.container.clone()?, until))
     }

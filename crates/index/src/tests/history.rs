@@ -23,7 +23,9 @@ fn surveyed(replica: &Replica, by: &Arc<Retained>, reach: Time) -> [Ranges; 2] {
         .unwrap()
         .unwrap();
     [false, true].map(|all| {
-        let lists = survey.values().flat_map(|it| it.ranges.iter().chain(it.archived.iter().filter(|_| all)));
+        let lists = survey
+            .values()
+            .flat_map(|it| it.ranges.iter().chain(it.archived.iter().filter(|_| all).map(|it| &it.blocks)));
         lists.flat_map(|list| list.ranges().unwrap()).collect()
     })
 }

@@ -387,6 +387,34 @@ fn a_put_with_lost_bytes_gives_the_others() {
 }
 
 #[test]
+fn only_a_dismissal_ends_a_put_that_was_current_when_its_bytes_were_declared_lost() {
+    for (replaced, stays) in [(8, false), (10, true)] {
+        let (mut script, lost) = (script(), [Lost { lane: LaneId(1), range: 300..302, time: 9 }]);
+        script.write(0, 2, "f", put(vec![data(200, 2), data(300, 1)]));
+        script.write(0, replaced, "f", put(vec![data(500, 2)]));
+        script.write(0, 11, "f", Change::Delete);
+        let is_kept = |script: &Script| {
+            !named_after_loss(&script.replica, &retained(&script.cut, &[]), &lost).is_empty()
+        };
+        assert_eq!(is_kept(&script), stays);
+        let asker = Asker { lost: &lost, ..script.now() };
+        assert_eq!(copies(&asker), Vec::from_iter(stays.then(|| (Form::File, bytes(&[data(200, 2)])))));
+        listed(&asker).iter().for_each(|entry| dismiss(&mut script, 12, entry));
+        assert!(!is_kept(&script));
+    }
+}
+
+#[test]
+fn the_held_back_copy_of_a_write_that_showed_is_never_listed() {
+    let mut script = script();
+    script.write(1, 2, "f", put(vec![data(200, 4)]));
+    script.try_write(2, OrderKey { time: 2, session: 1 }, "f", &put(vec![data(300, 4)])).unwrap();
+    script.write(0, 3, "f", put(vec![data(400, 4)]));
+    script.cut.lanes.entry(LaneId(1)).or_default().held.insert(1, 0);
+    assert_eq!((kept(&script), copies(&script.now())), (vec![200, 400], Vec::new()));
+}
+
+#[test]
 fn a_log_that_is_held_back_gives_what_it_would_leave() {
     let mut script = script();
     let writes = [

@@ -40,8 +40,9 @@ fn named(replica: &Replica, retained: &Arc<Retained>) -> Ranges {
 pub fn named_after_loss(replica: &Replica, retained: &Arc<Retained>, lost: &[Lost]) -> Ranges {
     let listed = (0..=(1 << 32) / Region::BYTES).map(|number| Region { lane: LaneId(1), number }).collect();
     let (survey, _) = replica.survey(retained, &retained.horizon, lost, &listed).unwrap().unwrap();
-    let lists =
-        survey.into_values().flat_map(|usage| usage.archived.into_iter().chain([usage.ranges.unwrap()]));
+    let lists = survey
+        .into_values()
+        .flat_map(|usage| usage.archived.into_iter().map(|it| it.blocks).chain([usage.ranges.unwrap()]));
     lists.flat_map(|list| list.ranges().unwrap()).collect()
 }
 

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use plait_model::history::{History, Leased, Reach};
+use plait_model::history::{History, Leased, Lengths, Reach};
 use plait_model::ranges::LaneRanges;
 use plait_model::retained::Claim;
 use plait_model::status::FloorHold;
@@ -111,6 +111,7 @@ pub struct Revision {
     pub oldest: u64,
     pub retained: Arc<Retained>,
     pub history: Arc<History>,
+    pub lengths: Arc<Lengths>,
     pub permit: Arc<Permit>,
     /// It covers the parts of the site's cut of which it has no copy with its bytes. What the records
     /// that name those would replace stays: it may be all that is left if another site is lost.

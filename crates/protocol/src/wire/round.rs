@@ -327,6 +327,8 @@ pub struct NodeReport {
     pub excused: LaneRanges,
     /// The whole batches in which its last sweep missed bytes that another holder may have.
     pub metadata_only: LaneRanges,
+    /// How many archived bytes it lacks that another node of the site may have.
+    pub archived_sought: u64,
 }
 
 impl NodeReport {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use plait_model::access::{Counts, Policy};
 use plait_model::batch::Batch;
 use plait_model::cut::Elsewhere;
-use plait_model::disk::{Job, Lack, Notes, Outcome, Recovered, Unnamed};
+use plait_model::disk::{Job, Lack, Notes, Outcome, Recovered, Stock, Unnamed};
 use plait_model::retained::Pledged;
 use plait_model::terms::Terms;
 use plait_model::{Cut, LaneId, Offset, Ranges, Topology};
@@ -31,7 +31,7 @@ pub enum Fullness {
 }
 
 impl Fullness {
-    pub(super) fn report(self) -> Outcome {
+    fn report(self) -> Outcome {
         let free = match self {
             Fullness::Roomy => CAPACITY,
             Fullness::Small => 200 << 20,
@@ -209,8 +209,15 @@ impl Disk {
         self.keep(&batches.iter().map(with_own).collect::<Vec<_>>());
     }
 
-    fn lacking(&self, Unnamed { lane, ranges, checked, .. }: &Unnamed) -> Vec<Lack> {
-        let (unused, mut lacks) = (ranges.unused(), Vec::new());
+    /// What it has to say of its room. With a `capacity` its batches take some.
+    pub(super) fn space(&self, fullness: Fullness, capacity: Option<u64>) -> Outcome {
+        let stored = || self.batches.values().map(|it| it.bytes.len() as u64).sum();
+        capacity
+            .map_or(fullness.report(), |total| Outcome::Space { free: total.saturating_sub(stored()), total })
+    }
+
+    fn lacking(&self, lane: &LaneId, checked: &Ranges, unused: &Ranges) -> Vec<Lack> {
+        let mut lacks = Vec::new();
         for (_, batch) in
             self.batches.range((*lane, 0)..(*lane, checked.end())).filter(|(_, it)| it.is_compacted())
         {
@@ -270,15 +277,23 @@ impl Disk {
                 .map(|(place, _)| place)
                 .and_then(|place| self.discard_if_rotten(place)),
             Job::Free { id, lanes, permitted } => {
-                let mut lacking = Vec::new();
+                let (mut lacking, mut stock) = (Vec::new(), Stock::default());
                 for unnamed in lanes {
                     self.add(&unnamed.refills);
-                    lacking.extend(self.lacking(&unnamed));
+                    let (lane, unused) = (unnamed.lane, unnamed.ranges.unused());
+                    lacking.extend(self.lacking(&lane, &unnamed.checked, &unused));
+                    let held = self
+                        .batches
+                        .range((lane, 0)..(lane, Offset::MAX))
+                        .map(|(_, it)| it.header.start..it.header.end());
+                    stock.add(&unnamed, &unused, &held.collect(), |due| {
+                        self.lacking(&lane, due, &Ranges::default())
+                    });
                     if permitted {
                         self.free(unnamed);
                     }
                 }
-                Some(Outcome::Freed { id, put_off: Vec::new(), total: self.freed, lacking })
+                Some(Outcome::Freed { id, put_off: Vec::new(), total: self.freed, lacking, stock })
             }
             Job::Release { lane, range } => {
                 Some(Outcome::Released { lane, ranges: self.delete(lane, range) })

@@ -67,7 +67,8 @@ impl World {
 
     /// Tells the node of its disk's space now, rather than within a second.
     pub fn report_space(&mut self, node: NodeId) {
-        let report = self.host(node).conditions.fullness.report();
+        let host = self.host(node);
+        let report = host.disk.space(host.conditions.fullness, host.conditions.capacity);
         self.deliver(node, Input::Disk(report));
     }
 

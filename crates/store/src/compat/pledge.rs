@@ -1,4 +1,4 @@
-//! Pledges of versions 1 to 3.
+//! Pledges of versions 1 to 4.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -61,16 +61,40 @@ impl Stored for ThirdPledged {
     const VERSION: u8 = 3;
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+struct FourthPledged {
+    pledge: FirstPledge,
+    history: Arc<History>,
+    intact: Intact,
+}
+
+impl HasCuts for FourthPledged {
+    fn each_cut(&mut self, visit: &mut Visit<'_>) {
+        self.pledge.each_cut(visit);
+        self.intact.horizon.each_cut(visit)
+    }
+}
+
+impl Stored for FourthPledged {
+    const VERSION: u8 = 4;
+}
+
 /// A slot's sequence number and its value.
 pub fn read(slot: &[u8]) -> Option<(u64, Pledged)> {
+    let (sequence, FourthPledged { pledge: FirstPledge { prepared_floor, retained }, history, intact }) =
+        parse(slot).or_else(|| without_history(slot))?;
+    let pledge = Pledge { prepared_floor, retained, history, ..Pledge::default() };
+    Some((sequence, Pledged { pledge, intact, filled: None }))
+}
+
+fn without_history(slot: &[u8]) -> Option<(u64, FourthPledged)> {
     let third = parse::<ThirdPledged>(slot).map(|(sequence, it)| ((sequence, it.pledge), it.intact));
     let earlier = || {
         let second = parse::<SecondPledged>(slot).map(|(sequence, it)| (sequence, it.pledge));
         second.or_else(|| codec::unwrap(1, split_record(slot)?.0, "slot").ok())
     };
-    let ((sequence, FirstPledge { prepared_floor, retained }), intact) =
-        third.or_else(|| Some((earlier()?, Intact::default())))?;
+    let ((sequence, pledge), intact) = third.or_else(|| Some((earlier()?, Intact::default())))?;
     // Nothing was kept below the floor.
-    let history = History::back_to(retained.floor.time).into();
-    Some((sequence, Pledged { pledge: Pledge { prepared_floor, retained, history }, intact }))
+    let history = History::back_to(pledge.retained.floor.time).into();
+    Some((sequence, FourthPledged { pledge, history, intact }))
 }

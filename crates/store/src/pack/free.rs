@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use plait_model::batch::Outline;
 use plait_model::compacted::Remains;
-use plait_model::disk::{JobId, Outcome, Unnamed};
+use plait_model::disk::{JobId, Outcome, Stock, Unnamed};
 use plait_model::{Offset, Ranges};
 
 use super::file::Writer;
@@ -78,6 +78,7 @@ pub fn submit(disk: &Arc<Disk>, id: JobId, lanes: Vec<Unnamed>, permitted: bool)
     let shared = disk.clone();
     disk.background.run(move || {
         let (disk, mut put_off, mut lacking) = (&shared, Vec::new(), Vec::new());
+        let mut stock = Stock::default();
         let _no_release = disk.freeing.lock();
         for unnamed in lanes {
             let Some(lane) = &disk.lane(unnamed.lane) else { continue };
@@ -86,7 +87,10 @@ pub fn submit(disk: &Arc<Disk>, id: JobId, lanes: Vec<Unnamed>, permitted: bool)
             let unused = unnamed.ranges.unused();
             let packed: Ranges = lane.packs.held().iter().flat_map(|it| unnamed.checked.within(it)).collect();
             let lacks = lacking::find(disk, lane, &unnamed.checked, &unused);
-            lane.scraps.replace(&packed.without(&lacks.iter().map(|lack| lack.batches.clone()).collect()));
+            let known = stock.lacking.len();
+            stock.add(&unnamed, &unused, &lane.held_anywhere(), |due| lacking::of(disk, lane, due));
+            let incomplete = lacks.iter().chain(&stock.lacking[known..]).map(|lack| lack.batches.clone());
+            lane.scraps.replace(&packed.without(&incomplete.collect()));
             lacking.extend(lacks);
             if permitted {
                 let unused = unnamed.dead_of(unused);
@@ -96,7 +100,9 @@ pub fn submit(disk: &Arc<Disk>, id: JobId, lanes: Vec<Unnamed>, permitted: bool)
         }
         let saved = |pack: Arc<Pack>| (pack.range.end - pack.range.start).saturating_sub(pack.bytes);
         let total = disk.all_packs().into_iter().map(|(_, pack)| saved(pack)).sum();
-        (disk.report)(Outcome::Freed { id, put_off, total, lacking });
+        // History is weighed against the free room, so that must count what has just gone.
+        disk.report_space();
+        (disk.report)(Outcome::Freed { id, put_off, total, lacking, stock });
     });
 }
 

@@ -9,6 +9,12 @@ use super::file::{Frame, Reader};
 use super::read::each_frame;
 use crate::{disk::Disk, lane::Lane};
 
+/// What the packs lack of the `due` bytes.
+pub fn of(disk: &Arc<Disk>, lane: &Arc<Lane>, due: &Ranges) -> Vec<Lack> {
+    let span = due.iter().next().map_or(0, |first| first.start)..due.end();
+    find(disk, lane, &span.clone().into(), &due.gaps(span))
+}
+
 /// What the packs lack of the data in `checked` that is not `unused`. A pack that cannot be read lacks all of it.
 ///
 /// A segment does not make up for a pack: a rewrite that begins in the pack would not read it.

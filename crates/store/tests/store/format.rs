@@ -188,24 +188,33 @@ fn the_sample_pledges_are_read() {
     let kept = vec![Kept { container: "halcyon".try_into().unwrap(), cut: cut(1, 1).into() }];
     let retained = Retained { floor: cut(2, 2).into(), horizon: cut(4, 2).into(), kept: kept.into() };
     let history = History::back_to(retained.floor.time).into();
-    let (dir, pledge) =
-        (tempdir().unwrap(), Pledge { prepared_floor: cut(3, 2).into(), retained: retained.into(), history });
+    let (dir, pledge) = (
+        tempdir().unwrap(),
+        Pledge { prepared_floor: cut(3, 2).into(), retained: retained.into(), history, ..Pledge::default() },
+    );
     let first = Pledged { pledge, ..Pledged::default() };
     let [checked, gone] = [0..900, 50..70].map(|range| [(LANE, range)].into_iter().collect());
     let third = Pledged { intact: Intact { horizon: cut(4, 1).into(), checked, gone }, ..first.clone() };
-    let mut last = third.clone();
-    last.pledge.history =
+    let mut fourth = third.clone();
+    fourth.pledge.history =
         History { marks: vec![(std::time::Duration::from_secs(9), 8)], ..History::back_to(7) }.into();
+    let mut last = Pledged { filled: Some(6), ..fourth.clone() };
+    let node = plait_model::NodeId { site: plait_model::SiteId(1), number: 2 };
+    last.pledge.lengths = Arc::new([(node, std::time::Duration::from_secs(5))].into());
     let slot = dir.path().join("pledge.0");
     let mut rig = Rig::open(dir.path(), options(200));
     rig.send(Job::SavePledge { id: 1, pledge: Arc::new(last.clone()) });
     drop(rig);
     if std::env::var_os("PLAIT_RECORD_PLEDGE").is_some() {
-        fs::write(samples.join("pledge-4"), &fs::read(&slot).unwrap()[..256]).unwrap();
+        fs::write(samples.join("pledge-5"), &fs::read(&slot).unwrap()[..256]).unwrap();
     }
-    for (sample, pledged) in
-        [("pledge-1", first.clone()), ("pledge-2", first), ("pledge-3", third), ("pledge-4", last)]
-    {
+    for (sample, pledged) in [
+        ("pledge-1", first.clone()),
+        ("pledge-2", first),
+        ("pledge-3", third),
+        ("pledge-4", fourth),
+        ("pledge-5", last),
+    ] {
         fs::copy(samples.join(sample), &slot).unwrap();
         assert_eq!(Rig::open(dir.path(), options(200)).recovered.pledge, Some(pledged));
     }

@@ -23,7 +23,7 @@ const SEGMENT: u64 = 1 << 20;
 fn unnamed(ranges: Ranges, young: Offset) -> Unnamed {
     Unnamed {
         lane: LANE,
-        archived: Vec::new(),
+        archived: Default::default(),
         ranges: Judged(ranges.iter().map(|range| (range, Vec::new())).collect()),
         spared: 0,
         young,

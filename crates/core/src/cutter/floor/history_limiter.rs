@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::history::{History, Leased, Reach, times};
+use plait_model::history::{History, Leased, Lengths, Reach, times};
 use plait_model::status::FloorStatus;
 use plait_model::{Cut, NodeId};
 use plait_protocol::Now;
@@ -18,6 +18,8 @@ const SAVES: u32 = 16;
 pub struct HistoryLimiter {
     /// That of the last revision, with its floor and when it was made.
     last: (Arc<History>, Arc<Cut>, Now),
+    /// Those of the last revision. They stand for the nodes that this cutter has not heard.
+    stored: Arc<Lengths>,
     /// Each node's length, and the bytes that it keeps.
     nodes: BTreeMap<NodeId, (Duration, u64)>,
     /// What the disks have asked for since.
@@ -31,6 +33,7 @@ impl HistoryLimiter {
         let (pledge, revised) = (&cx.floor().pledge, cx.floor().revised.unwrap_or(cx.now()));
         Self {
             last: (pledge.history.clone(), pledge.retained.floor.clone(), revised),
+            stored: pledge.lengths.clone(),
             nodes: BTreeMap::new(),
             room: Reach::default(),
             leased: [(cx.now(), pledge.history.leased.clone())].into(),
@@ -51,9 +54,17 @@ impl HistoryLimiter {
         self.leased.extend(Some((cx.now(), leased)).filter(|(_, leased)| !leased.0.is_empty()));
     }
 
-    /// The longest of the site's nodes. Nothing ages until one has been heard.
+    fn length_at(&self, node: NodeId) -> Option<Duration> {
+        self.nodes.get(&node).map(|(length, _)| length).or(self.stored.get(&node)).copied()
+    }
+
+    /// The longest of the site's nodes. Nothing ages while that of one is unknown.
     fn length(&self, cx: &Context) -> Option<Duration> {
-        cx.members().filter_map(|node| Some(self.nodes.get(&node)?.0)).max()
+        cx.members().try_fold(Duration::ZERO, |longest, node| Some(longest.max(self.length_at(node)?)))
+    }
+
+    fn lengths(&self, cx: &Context) -> Lengths {
+        cx.members().filter_map(|node| Some((node, self.length_at(node)?))).collect()
     }
 
     fn at(&self, cx: &Context, floor: &Cut) -> History {
@@ -74,11 +85,12 @@ impl HistoryLimiter {
 
     /// Whether it calls for a revision, though the floor has not moved.
     pub fn has_news(&self, cx: &Context) -> bool {
-        let ((last, floor, made), Some(length)) = (&self.last, self.length(cx)) else { return false };
+        let ((last, floor, made), length) = (&self.last, self.length(cx).unwrap_or(cx.floor().history));
         let (next, longest) = (self.at(cx, floor), cx.policy().history.longest(length));
         let is_ageing = last.marks.last().is_some_and(|&(age, _)| age < longest);
         next.reach != last.reach
             || next.leased != last.leased
+            || self.lengths(cx) != *self.stored
             || (is_ageing && cx.now() - *made > longest / SAVES)
     }
 
@@ -94,9 +106,9 @@ impl HistoryLimiter {
     }
 
     /// The history of a new revision.
-    pub fn advance(&mut self, cx: &Context, floor: &Arc<Cut>) -> Arc<History> {
+    pub fn advance(&mut self, cx: &Context, floor: &Arc<Cut>) -> (Arc<History>, Arc<Lengths>) {
         self.last = (self.at(cx, floor).into(), floor.clone(), cx.now());
-        self.room = Reach::default();
-        self.last.0.clone()
+        (self.room, self.stored) = (Reach::default(), self.lengths(cx).into());
+        (self.last.0.clone(), self.stored.clone())
     }
 }

@@ -192,12 +192,13 @@ impl RevisionMaker {
         drop(is_left);
         let change = symmetric_difference(&before.kept, &kept);
         let kept = with_change(&before.kept, &change);
-        let history = self.history_limiter.advance(cx, &floor);
+        let (history, lengths) = self.history_limiter.advance(cx, &floor);
         let retained = Arc::new(Retained { floor, horizon, kept });
         let follows = |it: &&Arc<Revision>| retained.follows(&it.retained) && !retained.resumes(&it.retained);
         let oldest = self.current.as_ref().filter(follows).map_or(id, |it| it.oldest);
         let permit = if !permit.processes.is_empty() && checks.permit(id) { permit } else { Arc::default() };
-        let revision = Revision { term, id, oldest, retained, history, permit, lacked, losses, shown };
+        let revision =
+            Revision { term, id, oldest, retained, history, lengths, permit, lacked, losses, shown };
         Some((self.current.insert(Arc::new(revision)).clone(), change))
     }
 }

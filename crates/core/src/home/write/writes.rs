@@ -330,8 +330,7 @@ fn check_room(cx: &Context, full_since: Option<Now>, log: &Log, op: &Op) -> Resu
     if lacks_room || (cx.disk().is_full() && cx.disk().space().free == 0 && !cx.site_is_full()) {
         let reason = format!("site {} has no room for the write on two machines", cx.site().name);
         // While history gives way, the session tries on.
-        let elsewhere =
-            !site_is_full() || cx.disk().compaction.archive.will_make_room(cx.disk().space(), cx.now());
+        let elsewhere = !site_is_full() || cx.disk().compaction.archive.will_make_room(cx.now());
         return Err(Refusal { error: Error::NoSpace(reason), elsewhere });
     }
     Ok(())

@@ -12,12 +12,12 @@ use crate::absent::Absent;
 use crate::dismissals::group_of;
 use crate::error::Result;
 use crate::history::Reader;
-use crate::key;
 use crate::record::Record;
 use crate::table::Cursor;
 use crate::verdict::Judge;
 use crate::version::Wanted;
 use crate::void_writes::VoidWrites;
+use crate::{key, partial};
 
 pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
     let (version, mut applied) = (now.version(name)?, Vec::new());
@@ -43,12 +43,15 @@ pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
                 && Some(record.key) >= version.floor
                 && !version.mask.hides(record.key);
             let shows = applied.binary_search(&record.key).is_ok();
-            if (is_archived || is_missed)
+            let left = partial::survivors(now.table, name, &record, &retained, absent)?;
+            if (is_archived || is_missed || !left.is_empty())
                 && !shows
                 && survivors.last != Some(record.key)
                 && !void_writes.is_late(&record)?
             {
-                let counts = |bytes, block| is_archived || judge.shows(&record.change, bytes, block);
+                let counts = |bytes, block| {
+                    is_archived || left.covers(&bytes) || judge.shows(&record.change, bytes, block)
+                };
                 if let Some(write) = Write::of(now.table, name, (&record, position), absent, counts)? {
                     survivors.add(group_of(&record), write);
                 }

@@ -17,7 +17,7 @@ use crate::state::context::Context;
 impl Reading {
     /// Why it cannot go on, if the floor has passed its view. Any earlier cut will do.
     pub fn expiry(&self, cx: &Context) -> Option<Error> {
-        let pledge @ Pledge { prepared_floor, retained, history } = &cx.floor().pledge;
+        let pledge @ Pledge { prepared_floor, retained, history, .. } = &cx.floor().pledge;
         let is_gone = |view| !pledge.keeps(&self.container, view);
         match (&self.at, &self.read) {
             _ if self.is_of_the_past() => self.expiry_of_the_past(cx),
