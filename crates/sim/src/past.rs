@@ -6,13 +6,21 @@ use plait_client::{Error, Moment, Result};
 use plait_model::history::Action;
 use plait_model::{NodeId, Path, SiteId, Time};
 
-use crate::Sim;
+use crate::{Client, Sim};
 
 impl Sim {
     /// Reads all files as of `time`, and requires them to be what they were.
     pub async fn read_as_of(&self, home: NodeId, time: Time) -> Result<BTreeMap<Path, Vec<u8>>> {
+        self.read_all(&self.go_back(home, time).await?, time).await
+    }
+
+    async fn go_back(&self, home: NodeId, time: Time) -> Result<Client> {
         let client = self.open(home).await?;
         client.session.go_back(&Moment { time, side: None }).await?;
+        Ok(client)
+    }
+
+    async fn read_all(&self, client: &Client, time: Time) -> Result<BTreeMap<Path, Vec<u8>>> {
         let past = client.session.latest();
         let due = self.world().oracle.files_as_of(past.view().expect("it is fixed"), time);
         let listed = past.list("", true)?.collect().await?;
@@ -28,17 +36,20 @@ impl Sim {
     pub async fn visit_the_past(&self, home: NodeId) -> Result<()> {
         let stamps = self.world().oracle.stamps();
         let Some(time) = (!stamps.is_empty()).then(|| self.pick(&stamps)) else { return Ok(()) };
-        let outcome = self.read_as_of(home, time).await;
-        let world = self.world();
-        let oracle = &world.oracle;
+        let (outcome, view) = match self.go_back(home, time).await {
+            Ok(client) => (self.read_all(&client, time).await, client.session.latest().view().cloned()),
+            Err(error) => (Err(error), None),
+        };
+        let oracle = &mut self.world().oracle;
+        let has_no_copy_left =
+            outcome.is_err() && view.is_some_and(|view| oracle.has_no_copy_left(&view, time));
         match outcome {
             Err(Error::Expired(why)) => {
-                let is_excused =
-                    oracle.may_have_expired(time) || (why.contains("bytes") && oracle.may_have_lost_bytes());
+                let is_excused = oracle.may_have_expired(time) || (why.contains("bytes") && has_no_copy_left);
                 require!(is_excused, "history: as of {time}, {why}");
                 Ok(())
             }
-            Err(Error::Lost(_) | Error::Unavailable(_)) if oracle.may_have_lost_bytes() => Ok(()),
+            Err(Error::Lost(_) | Error::Unavailable(_)) if has_no_copy_left => Ok(()),
             outcome => outcome.map(drop),
         }
     }

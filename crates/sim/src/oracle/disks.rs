@@ -17,6 +17,7 @@ pub struct Contents {
     bytes: BTreeMap<LaneId, Ranges>,
     /// Those whose bits have flipped, and that have not been written since.
     rotten: BTreeMap<LaneId, Ranges>,
+    ever_rotten: LaneRanges,
     /// The batches among them that the node knows of, and since when.
     found: Vec<(LaneId, Range<Offset>, Now)>,
 }
@@ -51,6 +52,7 @@ impl Contents {
     }
 
     pub fn rot(&mut self, lane: LaneId, range: Range<Offset>) {
+        self.ever_rotten.insert(lane, range.clone());
         self.rotten.entry(lane).or_default().insert(range);
     }
 
@@ -154,6 +156,16 @@ impl Disks {
             let mut former = self.former.iter().filter(|it| it.0 == node && it.2 >= since);
             former.all(|(_, disk, _)| disk.has(lane, range))
         })
+    }
+
+    /// Whether a copy of the bytes has ever had flipped bits, or was on a disk that was taken away.
+    pub fn was_struck(&self, lane: LaneId, range: &Range<Offset>) -> bool {
+        let mut former = self.former.iter().map(|(_, disk, _)| disk);
+        former
+            .clone()
+            .chain(self.present.values())
+            .any(|disk| disk.ever_rotten.of(lane).bytes_within(range.clone()) > 0)
+            || former.any(|disk| disk.seems_to_have(lane, range))
     }
 
     pub fn has_lost_one(&self, site: SiteId) -> bool {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use plait_model::{Path, Time, View};
 
 use super::Oracle;
+use super::history::OpSet;
 
 impl Oracle {
     /// Each file's bytes.
@@ -13,20 +14,30 @@ impl Oracle {
         if self.floors.highest.time > time {
             self.checks.count("of those, below the floor");
         }
-        let mut shown = self.shown(view);
-        shown.retain(|op| self.history.ops[op].key.time <= time);
+        let shown = self.shown_as_of(view, time);
         let bytes = |path: Path| (path.clone(), self.files.state_at(&path, &shown).bytes());
         self.files_at(&Path::default(), &shown).into_keys().map(bytes).collect()
     }
 
-    pub fn may_have_lost_bytes(&self) -> bool {
-        self.disks.damaged.is_some()
+    fn shown_as_of(&mut self, view: &View, time: Time) -> OpSet {
+        let mut shown = self.shown(view);
+        shown.retain(|op| self.history.ops[op].key.time <= time);
+        shown
     }
 
-    /// Whether a site's history may no longer reach back to `time`.
+    /// Whether that state has a block of which a fault has struck a copy, and no sound one is left.
+    pub fn has_no_copy_left(&mut self, view: &View, time: Time) -> bool {
+        let shown = self.shown_as_of(view, time);
+        let records = self.history.records().filter(|&(op, _)| shown.has(op));
+        records.flat_map(|(op, record)| self.live_blocks(op, record, &shown)).any(|block| {
+            self.disks.was_struck(block.lane, &block.range())
+                && self.disks.holders(block.lane, &block.range()).next().is_none()
+        })
+    }
+
+    /// Whether a site's history may no longer reach back to `time`. No run writes enough for history to give way to a full disk.
     pub fn may_have_expired(&self, time: Time) -> bool {
-        self.space.was_full
-            || self.cuts_before(self.space.window + self.space.history).all(|cut| time < cut.time)
+        self.cuts_before(self.space.window + self.space.history).all(|cut| time < cut.time)
     }
 
     pub fn stamps(&self) -> Vec<Time> {

@@ -17,8 +17,6 @@ pub struct Space {
     /// The shortest retention window of any node.
     pub window: Duration,
     pub history: Duration,
-    /// Some disk has been short of room, so history may have given way.
-    pub was_full: bool,
     /// A script's reader has it open, so history keeps it below the floor.
     pub readers_view: Option<plait_model::View>,
     /// The sites that the cluster began with and that are not retired. Each comes with the join of its cuts over time.

@@ -36,10 +36,15 @@ pub async fn run(stage: &Stage) {
 }
 
 async fn set_everywhere(sim: &Sim, bytes: u64) {
-    let (amendment, nodes) = (setting(sim, Quota { bytes: Some(bytes), files: None }), sim.world().nodes());
+    amend_everywhere(sim, &setting(sim, Quota { bytes: Some(bytes), files: None })).await;
+}
+
+pub async fn amend_everywhere(sim: &Sim, amendment: &Policy) {
+    let nodes = sim.world().nodes();
     let confirms =
-        async |node| sim.amend(node, &amendment).await.then_some(()).ok_or(format!("{node} is silent"));
-    join_all(nodes.into_iter().map(|node| sim.insist("a quota", async move || confirms(node).await))).await;
+        async |node| sim.amend(node, amendment).await.then_some(()).ok_or(format!("{node} is silent"));
+    join_all(nodes.into_iter().map(|node| sim.insist("an amendment", async move || confirms(node).await)))
+        .await;
 }
 
 /// Heals everything, and leaves a quota that is counted but never reached.

@@ -2,10 +2,13 @@
 
 use futures::future::{join_all, try_join_all};
 use plait_client::{Error, Result};
+use plait_model::access::Policy;
+use plait_model::history::LengthSetting;
 use plait_model::{SiteId, limits};
 
+use super::policy;
 use super::stage::Stage;
-use crate::{Effect, Fullness, Sim, ms, noise};
+use crate::{Effect, Fullness, Sim, ms, noise, users};
 
 /// One site is smaller than the others. It fills up again and again while they go on writing.
 pub async fn be_small(stage: &Stage) {
@@ -53,12 +56,24 @@ async fn delete_all(sim: &Sim, site: SiteId) -> Result<usize> {
     Ok(snapshots.len() + files.len() + lost.len())
 }
 
+/// A run writes too little for history to give way, so a long one has to end by its age.
+async fn shorten_history(sim: &Sim) {
+    let length = ms(1000);
+    if sim.world().history > length * 60 {
+        let mut amendment = Policy::default();
+        amendment.history.lengths.insert(users::container(), LengthSetting { set: 1, length: Some(length) });
+        sim.world().oracle.space.history = length;
+        policy::amend_everywhere(sim, &amendment).await;
+    }
+}
+
 /// For a settled cluster.
 pub async fn deletes_free_everything(sim: &Sim) {
     let (sites, nodes) = {
         let world = sim.world();
         (world.sites(), world.nodes())
     };
+    shorten_history(sim).await;
     let apart: Vec<_> = sites.iter().flat_map(|&site| sim.world().isolate(site)).collect();
     for result in join_all(sites.iter().map(|&site| fill_up(sim, site))).await {
         result.expect("available: a settled site that is cut off");

@@ -60,9 +60,8 @@ impl World {
             {
                 faults.ailing.insert(node);
             }
-            if host.conditions.fullness != Fullness::Roomy {
+            if host.conditions.fullness != Fullness::Roomy || host.conditions.capacity.is_some() {
                 faults.full.insert(node);
-                self.oracle.space.was_full = true;
             }
             faults.blank.extend(
                 host.disk.cut().is_none_or(|cut| cut.terms.contains_key(&STILL_FILLING)).then_some(node),

@@ -3,7 +3,7 @@
 use plait_client::Error;
 use plait_model::access::Right;
 use plait_model::{SiteId, Time};
-use plait_sim::{Fullness, node, users};
+use plait_sim::{Fullness, node, noise, users};
 
 use crate::restarts::restart_site;
 use crate::*;
@@ -45,19 +45,66 @@ fn history_lasts_its_length_through_restarts_and_is_then_freed() {
 }
 
 #[test]
-fn a_full_site_gives_up_only_its_own_history_and_confirms_flushes() {
+fn a_full_site_keeps_a_history_that_takes_no_room_and_confirms_flushes() {
     case(&[LONG, LONG], async |sim| {
         let time = put_and_delete(sim).await;
         sim.sleep(AGES).await;
         fill(sim, 1, Fullness::Small);
         sim.sleep(AGES).await;
         fill(sim, 1, Fullness::Roomy);
-        assert!(has_it(sim, HOME, time).await && !has_it(sim, ABROAD, time).await);
+        assert!(has_it(sim, HOME, time).await && has_it(sim, ABROAD, time).await);
         sim.sleep(AGES).await;
         let time = put_and_delete(sim).await;
         open(sim, HOME).await.session.flush_site(SOON).await.unwrap();
         sim.sleep(AGES).await;
         assert!(has_it(sim, ABROAD, time).await);
+    });
+}
+
+fn shrink_disks(sim: &Sim, site: u8, bytes: u64) {
+    (0..3).for_each(|number| sim.world().change(node(site, number), |it| it.capacity = Some(bytes)));
+}
+
+#[test]
+fn a_site_that_writers_fill_keeps_its_history_until_deletes_need_the_room() {
+    unsettled_case(&[Shape { history: ms(3_600_000), ..BRIEF }], async |sim| {
+        let (client, data) = (open(sim, HOME).await, |seed| noise(seed, 200 << 10));
+        shrink_disks(sim, 0, 4 << 20);
+        client.put("f", data(0)).await.unwrap();
+        let time = put_and_delete(sim).await - 1;
+        let mut files = 0;
+        while client.put(&format!("{files}"), data(files + 1)).await.is_ok() {
+            sim.sleep(ms(1000)).await;
+            files += 1;
+        }
+        sim.sleep(AGES).await;
+        assert!(has_it(sim, HOME, time).await);
+        open(sim, HOME).await.write("0", Effect::Delete).await.unwrap();
+        restart_site(sim, SiteId(0));
+        sim.sleep(AGES * 2).await;
+        assert!(freeing::freed(sim, 0).await >= 800 << 10);
+    });
+}
+
+#[test]
+fn the_longest_history_holds_while_the_site_restarts_without_its_node() {
+    unsettled_case(&[BRIEF], async |sim| {
+        sim.world().history = LONG.history;
+        sim.world().end_process(HOME, plait_sim::Crash::Kill);
+        sim.world().start(HOME);
+        sim.world().history = ms(0);
+        let time = put_and_delete(sim).await;
+        sim.sleep(AGES).await;
+        restart_site(sim, SiteId(0));
+        sim.sleep(SOON).await;
+        (0..3).for_each(|number| sim.world().end_process(node(0, number), plait_sim::Crash::Kill));
+        (1..3).for_each(|number| sim.world().start(node(0, number)));
+        sim.sleep(SOON).await;
+        sim.vouch(SiteId(0)).await;
+        sim.sleep(AGES * 3).await;
+        assert!(has_it(sim, node(0, 1), time).await);
+        sim.sleep(LONG.history).await;
+        assert!(!has_it(sim, node(0, 1), time).await);
     });
 }
 
@@ -169,7 +216,7 @@ fn history_gives_way_after_a_restart_while_another_site_is_silent() {
                 restart_site(sim, SiteId(0));
             }
             sim.sleep(SOON).await;
-            fill(sim, 0, Fullness::Small);
+            shrink_disks(sim, 0, 256 << 10);
             sim.sleep(AGES * 2).await;
             let why = if restarts { "history keeps a full site's room" } else { "the control frees nothing" };
             assert!(freeing::freed(sim, 0).await > 0, "{why}");
