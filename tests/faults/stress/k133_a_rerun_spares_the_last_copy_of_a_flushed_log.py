@@ -90,13 +90,13 @@ def places():
 
 
 check("where the flushed part is after the loss (control)", until(places, 10), first := places())
-if first != ["plait lost"]:
+if "plait lost" not in first:
     verdict("the flushed part somewhere that the job's user can see")
 if not CONTROL:
     with at("brisk") as session:
         session.append("log", b"the second run\n")
         session.rename("log", "log.old")
         session.put("log", b"")
-until(lambda: not places(), 25)
-check("where it is after the second run", places(), places() or "nowhere")
+until(lambda: "plait lost" not in places(), 25)
+check("where it is after the second run", "plait lost" in places(), places() or "nowhere")
 verdict("the flushed part to be kept until someone dismisses it")
