@@ -50,7 +50,7 @@ One limit stays: a container's own deletes at a full site end its older history 
 
 ## Conflicts
 
-Two writes conflict if neither had seen the other, which the index did not know. Now each record that replaces or changes bytes says how far its site's view lagged behind each other site,
+Two writes conflict if neither had seen the other, which the index did not know. Now each record says how far its site's view lagged behind each other site,
 once for shared lanes and once for bulk lanes. The same figures tell `--side` what to leave out.
 
 | Instead | Why not |
@@ -60,11 +60,26 @@ once for shared lanes and once for bulk lanes. The same figures tell `--side` wh
 | A log of cuts | As above. |
 | One watermark for all sites | One slow lane makes writes in turn look like conflicts. |
 
-The simulation found two kinds of false conflict. A cutter that took over another's cut did not count it as seen (seeds 990 and 993 at `da1323f7`), which is mended. And a node cannot tell what an early
-session has seen at another (868 and 1195), so the oracle checks no conflicts in runs with early sessions. SQLite showed a third: both sites make and remove `db-journal`, which is now left out.
-Seed 8100025 at `4f951f29` showed a fourth. Nodes learnt what a cut had seen only with the next poll, so a write right after that cut could look blind. Now the proposal says it too.
+Until 0.12.0 those figures were guesses, and wrong both ways.
 
-Appends carry no lags. A side therefore takes in all of its site's appends up to the next other change. Without them, `: >f; echo x >>f` had an empty file for its side.
+| Guess | Effect | Now |
+| --- | --- | --- |
+| A lane's latest time, held-back logs included | A put that waited for a large input passed for seen. | Offers carry times by offset and by need, and only what the cut takes counts. |
+| The cut's time, after a restart | All of a cut-off site's earlier writes passed for seen. | The times are stored with the cut. |
+| The last cutter's times | After a pause, 2,243 of 2,400 files were listed wrongly. | They are only ever joined. |
+| Lags of ten bits | The first 1/512 of a partition passed for seen. Rounding up would list every file that was read and then replaced. | They are exact. |
+| No lags on appends | A side was an append on a stale version. | Every record has them. |
+
+One time for all of a site's lanes still lets a quick lane speak for a slow one. A time for each node would take about 70 bytes a record at three sites of three nodes, and cannot grow to a thousand. So a record also names
+up to eight lanes and logs that have stood still, which costs nothing while all move. By the encoding, a record's prefix at three sites has grown from 10 bytes or none to about 25.
+
+A journal that both sites make and remove, as SQLite's, is left out.
+
+## Wrong clocks
+
+A stamp is an order, and runs ahead of every clock once one site's has. A time by the clock then names an earlier state than its user means. Storing each jump of the cut's time, and failing within it, would also fail the times that
+`plait history` prints while a site stays ahead. Ordering by each writer's clock would not be causally closed. So a record says how far it was ahead, and a read by a clock's time fails just where that changes the answer.
+No stamp is a whole microsecond, which tells the two kinds of time apart without any state. A clock's time with nanoseconds passes for a stamp.
 
 ## Readers' leases
 

@@ -49,7 +49,7 @@ impl std::str::FromStr for Moment {
         let (time, side) =
             text.split_once('@').map_or((text, None), |(time, side)| (time, Some(side.into())));
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as Time;
-        Ok(Self { time: times::parse(time, now)?, side })
+        Ok(Self { time: times::parse(time, times::by_a_clock(now))?, side })
     }
 }
 

@@ -26,6 +26,7 @@ impl Node {
             standing: cx.disk().standing(cx.now()),
             room: cx.disk().room(),
             retention: Some(cx.floor().retention),
+            history: Some(cx.floor().history),
             doubt: cx.doubt(),
             is_excused: cx.doubt().is_some() && self.voter.is_witness(cx),
             notes: self.voter.absences.notes(),

@@ -55,7 +55,7 @@ impl Node {
                 seen,
                 metadata_only,
             } => {
-                cx.note_seen(seen);
+                cx.note_seen(&seen);
                 cx.raise_prepared_floor(prepared_floor);
                 if voter::drops_stored_cut(cx, base, &change, superseded.as_deref()) {
                     self.primaries.start_over(cx);

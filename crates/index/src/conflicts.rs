@@ -1,22 +1,23 @@
-//! Conflicts: a site has replaced a file, or changed it in place, without having seen another site's change. Or a
-//! write has overlooked a [link](links).
+//! Conflicts: between two sites' [versions] of a file, or of a write with a [link](links) that it has overlooked.
 
 mod links;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use plait_model::change::Verb;
-use plait_model::history::{Action, Reach, Step, seen};
+use plait_model::history::{Reach, Step};
 use plait_model::ids::SECOND;
-use plait_model::{Container, LaneId, NodeId, SiteId, Time};
+use plait_model::{Container, SiteId, Time};
 
 pub use self::links::{Role, can_be_overlooked};
+pub use self::versions::{Effect, add_appends};
 use crate::error::Result;
 use crate::history::Reader;
 use crate::key;
 use crate::record::Arrival;
-use crate::steps::{Met, Walk};
+use crate::steps::Walk;
 use crate::table::Cursor;
 
 /// The most paths that wait to be looked at, that one count looks at, and that are counted.
@@ -32,69 +33,15 @@ pub struct Sides {
 }
 
 pub fn sides(walk: &mut Walk) -> Result<Sides> {
-    let (mut search, mut with_link) = (links::Search::default(), None);
-    let site_of = |step: &Step| step.position.lane.author().site;
-    // For each kind of lane, the later changes that had seen less of it than all that are newer still.
-    let mut later = BTreeMap::<(SiteId, bool), Vec<(Time, Step)>>::new();
-    let (mut sides, mut removers) = (Vec::<Step>::new(), BTreeSet::new());
+    let (mut versions, mut links, mut with_link) =
+        (versions::Search::default(), links::Search::default(), None);
     while let Some(met) = walk.next()? {
-        with_link = with_link.or_else(|| search.meet(&met).filter(|[later, _]| later.key.time > walk.reach));
-        let Met { step, lags, .. } = met;
-        removers.extend(step.action.removes().then_some(step.key.session));
-        if step.action.removes() || matches!(step.action, Action::Attributes | Action::Mkdir) {
-            continue;
-        }
-        let others =
-            later.get(&(site_of(&step), step.position.lane.is_bulk())).map_or(&[][..], Vec::as_slice);
-        // A journal or a temporary file, which each has removed again, is no loss to either.
-        if let Some(&(_, other)) = others.get(others.partition_point(|&(seen, _)| seen >= step.key.time))
-            && ![step, other].iter().all(|it| removers.contains(&it.key.session))
-        {
-            sides.extend(sides.is_empty().then_some(other));
-            sides.extend(sides.iter().all(|it| site_of(it) != site_of(&step)).then_some(step));
-        }
-        // A third side counts only if the first two had not seen it.
-        if step.key.time > walk.reach
-            && step.action != Action::Append
-            && (sides.is_empty() || sides.contains(&step))
-        {
-            for (site, is_bulk) in
-                (0..=lags.len() / 4).flat_map(|site| [false, true].map(|it| (SiteId(site as u8), it)))
-            {
-                let lane = LaneId::new(NodeId { site, number: 0 }, 0).with_bulk(is_bulk);
-                if let Some(seen) = seen::latest(&lags, (site_of(&step), step.key.time), lane) {
-                    let known = later.entry((site, is_bulk)).or_default();
-                    known.extend(known.last().is_none_or(|&(least, _)| seen < least).then_some((seen, step)));
-                }
-            }
-        }
+        with_link = with_link.or_else(|| links.meet(&met).filter(|[later, _]| later.key.time > walk.reach));
+        versions.meet(&met, met.step.key.time > walk.reach);
     }
-    let are_versions = !sides.is_empty();
-    sides.extend(with_link.into_iter().flatten().filter(|_| !are_versions));
-    Ok(Sides { steps: sides, are_versions })
-}
-
-/// Moves each side on to the last append that its site added before anything else followed the conflict.
-/// Appends do not tell what they had seen, and it is better that a side has one too many.
-pub fn add_appends(sides: &mut [Step], mut walk: Walk) -> Result<()> {
-    let Some(&newest) = sides.first() else { return Ok(()) };
-    let (mut appends, mut sides) = (BTreeMap::new(), sides.iter_mut().peekable());
-    while sides.peek().is_some()
-        && let Some(Met { step, .. }) = walk.next()?
-    {
-        let site = step.position.lane.author().site;
-        if let Some(side) = sides.next_if(|side| side.key == step.key) {
-            *side = appends.remove(&site).unwrap_or(step);
-            continue;
-        }
-        match step.action {
-            Action::Append => _ = appends.entry(site).or_insert(step),
-            Action::Attributes => {}
-            _ if step.key > newest.key => appends.clear(),
-            _ => _ = appends.remove(&site),
-        }
-    }
-    Ok(())
+    let (are_versions, mut steps) = (!versions.sides.is_empty(), versions.sides);
+    steps.extend(with_link.into_iter().flatten().filter(|_| !are_versions));
+    Ok(Sides { steps, are_versions })
 }
 
 /// The paths that two sites have written, or that had a link when they were written, so that the status can count conflicts without reading all others. Those whose

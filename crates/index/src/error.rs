@@ -30,6 +30,9 @@ pub enum Error {
     /// The replica is sound, but has dropped records that this needs.
     #[error("the view is older than what the index retains")]
     Expired,
+    /// Only from a read of the past.
+    #[error("{0}")]
+    Doubtful(plait_model::history::Doubt),
 }
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -43,6 +46,7 @@ impl Error {
             Self::Behind => Self::Behind,
             Self::Revived => Self::Revived,
             Self::Expired => Self::Expired,
+            Self::Doubtful(doubt) => Self::Doubtful(doubt.clone()),
             Self::Damaged(what) => Self::Damaged(what.clone()),
             Self::Broken(cause) => Self::Broken(cause.clone()),
             Self::Io(error) => Self::Io(io::Error::new(error.kind(), error.to_string())),

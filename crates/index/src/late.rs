@@ -157,7 +157,7 @@ fn stored_parts(table: &dyn Table, name: &[u8], low: OrderKey) -> Result<Vec<Par
 }
 
 fn departure(change: &[u8]) -> Option<Departure> {
-    codec::decode::<Change>(change, "change").ok()?.departure().cloned()
+    stored::decode(change).ok()?.departure().cloned()
 }
 
 fn late_name(old: &[u8], writes: Writes, time: Time) -> Vec<u8> {

@@ -1,10 +1,11 @@
 //! A path's changes, as its history lists them.
 
+use plait_model::history::seen::Outlook;
 use plait_model::history::{Action, Step};
 use plait_model::lost::vacant;
 use plait_model::{Change, Kind, Moved, OrderKey, Piece, Time, origin, stored};
 
-use crate::conflicts::Role;
+use crate::conflicts::{Effect, Role};
 use crate::error::Result;
 use crate::key;
 use crate::record::Sight;
@@ -12,9 +13,16 @@ use crate::table::Cursor;
 
 pub struct Met {
     pub step: Step,
-    /// See [`plait_model::history::seen`].
-    pub lags: Vec<u8>,
+    pub outlook: Outlook,
     pub role: Role,
+    pub effect: Effect,
+}
+
+impl Met {
+    /// Whether its site had surely not seen that change.
+    pub fn misses(&self, other: &Step) -> bool {
+        self.outlook.misses(self.step.origin(), other.position, other.key.time)
+    }
 }
 
 /// Newest first: all after the reach, and then those that made what was there at that time.
@@ -69,12 +77,12 @@ impl<'a, 'b> Walk<'a, 'b> {
                 parsed.filter(|&(key, at)| self.sight.has(at) && self.last != Some(key))
                 && let Ok(change) = stored::decode(stored)
             {
-                let role = Role::of(&change, key);
+                let (role, effect) = (Role::of(&change, key), Effect::of(&change));
                 let (bytes, action) = (Piece::total_size(change.pieces()), action_of(change));
                 self.last = Some(key);
                 self.has_ended = key.time <= self.reach && !matches!(action, Append | Write | Attributes);
-                let lags = stored::split_lags(stored).0.into();
-                met = Some(Met { step: Step { key, position, action, bytes }, lags, role });
+                let outlook = stored::outlook(stored).unwrap_or_default();
+                met = Some(Met { step: Step { key, position, action, bytes }, outlook, role, effect });
             }
             self.cursor.advance()?;
             if let Some(met) = met.filter(|it| !(self.has_ended && it.step.action.removes())) {

@@ -10,6 +10,7 @@ use crate::archived::{self, Archived};
 use crate::batch::{Batch, Outline};
 use crate::cut::Elsewhere;
 use crate::history::Amount;
+use crate::history::seen::Seen;
 use crate::ranges::LaneRanges;
 use crate::retained::Pledged;
 use crate::terms::Terms;
@@ -31,6 +32,8 @@ pub struct Recovered {
     pub compacted: LaneRanges,
     /// `None` on a disk that has never stored a cut.
     pub cut: Option<Cut>,
+    /// It covers that cut.
+    pub seen: Seen,
     pub topology: Option<Topology>,
     pub pledge: Option<Pledged>,
     pub policy: Policy,
@@ -175,6 +178,7 @@ pub enum Job {
     SaveCut {
         id: JobId,
         cut: Arc<Cut>,
+        seen: Seen,
     },
     SaveTopology(Arc<Topology>),
     SaveElsewhere(Arc<Elsewhere>),

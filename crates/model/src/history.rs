@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::query::{Action, AsOf, HistoryQuery, Step, Steps};
+pub use self::query::{Action, AsOf, Doubt, HistoryQuery, Step, Steps};
 use crate::{Container, Cut, NodeId, Path, Time};
 
 /// Neighbouring marks differ by about this part of their age, so history may last that much longer than it must.

@@ -3,42 +3,38 @@
 //!
 //! Releases before 0.9.0 wrote no marks, and freed the bytes of void writes. A site that sought those would fail its flushes.
 
-use crate::change::Amendment;
+use crate::Change;
 use crate::codec::{self, Damaged};
-use crate::history::seen::Seen;
+use crate::history::seen::Outlook;
 use crate::lost::vacant;
-use crate::ties::Relisting;
-use crate::{Change, SiteId, Time};
 
 /// No encoded change starts with it.
 const MARK: u8 = 0x7f;
-/// Nor with this, which comes first. A length follows it, and then so many bytes of [`Seen::lags`].
-const LAGS: u8 = 0x7e;
+/// Nor with these, which come first. A length follows, and then so many bytes of an [`Outlook`].
+const OUTLOOK: u8 = 0x7d;
+const ROUNDED_LAGS: u8 = 0x7e;
 
-/// Starts a change that can be in conflict with another site's.
-pub fn begin_with_lags(change: &Change, seen: &Seen, (site, time): (SiteId, Time), out: &mut Vec<u8>) {
-    let is_harmless = matches!(
-        change,
-        Change::Append { .. }
-            | Change::Delete
-            | Change::SetAttrs { .. }
-            | Change::EnsureDir { .. }
-            | Change::Unsaved(_)
-            | Change::Dismiss(_)
-            | Change::ToFile { amendment: Amendment::SetAttrs { .. }, .. }
-    ) && Relisting::of(change).is_none();
-    if !is_harmless && change.departure().is_none() && !seen.is_empty() {
-        out.extend([LAGS, 0]);
-        let start = out.len();
-        out.extend(seen.lags(site, time));
-        out[start - 1] = (out.len() - start) as u8;
-    }
+/// Starts a change with its outlook.
+pub fn begin(outlook: &Outlook, out: &mut Vec<u8>) {
+    codec::encode_into(&(OUTLOOK, codec::size(outlook), outlook), out);
 }
 
-/// The lags, which may be empty, and the rest.
-pub fn split_lags(stored: &[u8]) -> (&[u8], &[u8]) {
-    let split = if let [LAGS, len, rest @ ..] = stored { rest.split_at_checked((*len).into()) } else { None };
+/// The encoded outlook, which may be empty, and the rest.
+fn split_outlook(stored: &[u8]) -> (&[u8], &[u8]) {
+    let split = match stored {
+        [OUTLOOK, rest @ ..] => postcard::take_from_bytes(rest).ok(),
+        [ROUNDED_LAGS, len, rest @ ..] => rest.split_at_checked((*len).into()),
+        _ => None,
+    };
     split.unwrap_or((&[], stored))
+}
+
+pub fn outlook(stored: &[u8]) -> Option<Outlook> {
+    match *stored.first()? {
+        OUTLOOK => codec::decode(split_outlook(stored).0, "outlook").ok(),
+        ROUNDED_LAGS => Some(Outlook::from_rounded(split_outlook(stored).0)),
+        _ => None,
+    }
 }
 
 pub fn encode_into(change: &Change, out: &mut Vec<u8>) {
@@ -53,11 +49,11 @@ pub fn encode_into(change: &Change, out: &mut Vec<u8>) {
 
 /// The lags with the mark, which may be empty, and the encoded change.
 pub fn split(stored: &[u8]) -> (&[u8], &[u8]) {
-    stored.split_at(stored.len() - split_lags(stored).1.len() + usize::from(is_marked(stored)))
+    stored.split_at(stored.len() - split_outlook(stored).1.len() + usize::from(is_marked(stored)))
 }
 
 pub fn is_marked(stored: &[u8]) -> bool {
-    split_lags(stored).1.first() == Some(&MARK)
+    split_outlook(stored).1.first() == Some(&MARK)
 }
 
 pub fn decode(stored: &[u8]) -> Result<Change, Damaged> {

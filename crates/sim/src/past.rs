@@ -68,7 +68,11 @@ impl Sim {
         let attempt = async || {
             self.visit_the_past(self.any_node_of(site)).await?;
             let client = self.open(self.any_node_of(site)).await?;
-            for conflict in client.session.latest().conflicts().await? {
+            let reader = client.session.view().await?;
+            let conflicts = reader.conflicts().await?;
+            let paths = Vec::from_iter(conflicts.iter().map(|it| &it.path));
+            self.world().oracle.check_unlisted(reader.view().expect("it is not early"), &paths);
+            for conflict in &conflicts {
                 let [.., earlier, later] = &conflict.sides[..] else { panic!("history: {conflict:?}") };
                 // A side's last appends may have come after the conflict.
                 if ![earlier.action, later.action].contains(&Action::Append) {

@@ -109,9 +109,13 @@ impl Store {
             Job::ReadBatches { id, lane, range, budget } => read::batches(disk, id, lane, range, budget),
             Job::ReadOutlines { id, lane, range, budget } => read::outlines(disk, id, lane, range, budget),
             Job::Verify { lane, offset } => verify::around(disk, lane, offset),
-            Job::SaveCut { id, cut } => {
+            Job::SaveCut { id, cut, seen } => {
                 *disk.cut.lock() = cut.clone();
-                disk.save(|it| &it.cut, cut, Some(Outcome::CutSaved { id }))
+                disk.save(
+                    |it| &it.cut,
+                    register::SeenCut { cut, seen }.into(),
+                    Some(Outcome::CutSaved { id }),
+                )
             }
             Job::SaveTopology(topology) => {
                 disk.save(|it| &it.topology, topology.clone(), Some(Outcome::TopologySaved(topology)))

@@ -13,11 +13,12 @@ use parking_lot::Mutex;
 use plait_model::access::{Counts, Policy};
 use plait_model::cut::Elsewhere;
 use plait_model::disk::{Outcome, Recovered};
-use plait_model::patched::{HasCuts, Patched};
+use plait_model::history::seen::Seen;
+use plait_model::patched::{HasCuts, Patched, Visit};
 use plait_model::retained::Pledged;
 use plait_model::terms::Terms;
 use plait_model::{Cut, Topology, codec};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::directory::{self, settle};
 use crate::error::{Error, Fault, is_shortage};
@@ -41,8 +42,24 @@ pub trait Stored: Serialize + DeserializeOwned + HasCuts + Clone {
     }
 }
 
-impl Stored for Cut {
-    const VERSION: u8 = 1;
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SeenCut {
+    pub cut: Arc<Cut>,
+    pub seen: Seen,
+}
+
+impl HasCuts for SeenCut {
+    fn each_cut(&mut self, visit: &mut Visit<'_>) {
+        self.cut.each_cut(visit)
+    }
+}
+
+impl Stored for SeenCut {
+    const VERSION: u8 = 2;
+
+    fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
+        compat::cut::read(slot)
+    }
 }
 
 impl Stored for Pledged {
@@ -86,7 +103,7 @@ pub type Save<T> = (Arc<T>, Option<Outcome>);
 
 /// All that a data directory has.
 pub struct Registers {
-    pub cut: Register<Cut>,
+    pub cut: Register<SeenCut>,
     pub topology: Register<Topology>,
     pub pledge: Register<Pledged>,
     pub policy: Register<Policy>,
@@ -112,7 +129,8 @@ impl Registers {
             policy: policy.0,
         };
         let values = Recovered {
-            cut: cut.1,
+            seen: cut.1.as_ref().map(|it| it.seen.clone()).unwrap_or_default(),
+            cut: cut.1.map(|it| Arc::unwrap_or_clone(it.cut)),
             topology: topology.1,
             pledge: pledge.1,
             policy: policy.1.unwrap_or_default(),

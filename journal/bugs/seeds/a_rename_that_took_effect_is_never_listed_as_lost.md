@@ -6,7 +6,7 @@
 
 **Cause.** A resent operation had one copy that showed and one that stayed held back. Pruning took the first, whose row alone told that the second was a duplicate.
 
-**Fix.** Pruning keeps a dead row while another copy of its operation matters. A copy that arrives only after the other was pruned, which takes the whole length of history, is still listed.
+**Fix.** Pruning keeps a dead row while another copy of its operation matters. That alone did not pass the case, since the paused node's copy can arrive after the pruning. So a rename or a copy that is sent again says so in its records, and those rows are never pruned.
 
 **Cost.** One row for each such operation.
 

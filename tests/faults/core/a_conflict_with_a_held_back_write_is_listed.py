@@ -1,4 +1,3 @@
-# xfail
 """A step at Arden reads a large input and puts a small result. Brisk holds that result back, since the input is still on its way. A step
 at Brisk finds no result, and puts its own. Neither has seen the other's, and Brisk shows no later write of Arden's. So `plait conflicts`
 must list the file. With `control`, a partition hides Arden's result instead."""

@@ -1,4 +1,3 @@
-# xfail
 """Arden puts a large file, which takes a while to reach Brisk. An early session at Brisk reads its start, and logs that. Its node
 restarts, and it then replaces the file. It had seen Arden's write, so `plait conflicts` must list nothing. With `control`, no node restarts."""
 

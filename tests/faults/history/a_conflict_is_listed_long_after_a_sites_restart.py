@@ -1,4 +1,3 @@
-# xfail
 """Arden is cut off, and writes a file. Brisk has a power cut, comes back, hears corvel, and works for 40 s. It then writes the
 same name. The conflict must be listed. Variant: `control` (no power cut)."""
 

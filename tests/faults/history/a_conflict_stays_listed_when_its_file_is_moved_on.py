@@ -1,4 +1,3 @@
-# xfail
 """In a partition a job at each site writes `result` in a mount. Brisk's does `rm -f` first, as linkers and workflow engines
 do. After the sites meet, arden's job moves its result to `final`, and so gets brisk's bytes. The conflict must stay listed.
 Variant: `control` (brisk overwrites without `rm`)."""

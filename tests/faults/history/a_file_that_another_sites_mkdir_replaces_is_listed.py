@@ -1,4 +1,3 @@
-# xfail
 """In a partition arden writes three files. Brisk then makes a directory at each of those names: by mkdir in a session, by
 mkdir in a mount, and by a directory's rename. Each file must stay, or be listed by `plait conflicts` or `plait lost`.
 Variant: `control` (brisk puts files there)."""

@@ -1,4 +1,3 @@
-# xfail
 """With no fault, and 150 ms between the sites: arden replaces a file, and 50 ms later brisk changes five bytes of it in place.
 That goes on for many files, while history (of 10 s) ages. The case keeps asking for brisk's side of the oldest conflicts
 that are listed. It must be what brisk had, or the read must fail. Variant: `control` (a day of history)."""

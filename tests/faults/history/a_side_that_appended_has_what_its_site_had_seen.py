@@ -1,4 +1,3 @@
-# xfail
 """Brisk makes a file, arden replaces it, and brisk shows that. In a partition brisk appends to it, and arden then replaces it
 again. Brisk's side of that conflict must be what brisk had. Variant: `control` (arden made the first version too)."""
 

@@ -1,4 +1,3 @@
-# xfail
 """Arden writes one file after another while a partition begins. 70 s later brisk, which lacks the last of them, writes the
 same names. Every file of arden's that brisk replaced without having it must be listed as a conflict.
 Variant: `control` (brisk writes after 0.3 s)."""

@@ -1,4 +1,3 @@
-# xfail
 """Arden's clocks are an hour fast, and it writes one file to another container. At brisk, whose clocks are right, a user
 then saves a second version of a file, deletes it by mistake, and restores it as of a moment between the two. She must get
 the second version, or an error. Variant: `control` (right clocks)."""

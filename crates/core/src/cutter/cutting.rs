@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::cut::Elsewhere;
-use plait_model::history::seen::Seen;
 use plait_model::{Cut, CutName, LaneId};
 use plait_protocol::ms;
 use plait_protocol::wire::round::{Offer, ToVoter};
@@ -13,7 +12,7 @@ use plait_protocol::wire::round::{Offer, ToVoter};
 use super::quorum::Quorum;
 use super::roster::Participant;
 use super::storing::Storing;
-use super::{Cutter, Phase, adoption, closure, late, remote_cut, stranded, superseded, unchecked};
+use super::{Cutter, Phase, adoption, closure, late, remote_cut, sightings, stranded, superseded, unchecked};
 use crate::access::MOST_AHEAD;
 use crate::state::context::Context;
 use crate::state::sets::Sets;
@@ -83,9 +82,7 @@ impl Cutter {
                 base.is_none() || self.tickets.are_admitting() || !self.base.covers(prepared_floor)
             })
             .cloned();
-        let seen =
-            self.progressed.then(|| self.sightings.seen(&self.catch_up.goal)).filter(|it| !it.is_empty());
-        self.spread(cx, &self.proposal(round, (base, change), elsewhere, prepared_floor, seen));
+        self.spread(cx, &self.proposal(round, (base, change), elsewhere, prepared_floor));
         self.phase = Phase::Storing(Storing::new(cx, quorum.voters));
     }
 
@@ -112,11 +109,19 @@ impl Cutter {
         (base, change): (Option<CutName>, Arc<Cut>),
         elsewhere: Option<Arc<Elsewhere>>,
         prepared_floor: Option<Arc<Cut>>,
-        seen: Option<Seen>,
     ) -> ToVoter {
         let (superseded, metadata_only) =
             (self.superseded.cut().filter(|_| base.is_none()), self.metadata_only);
-        ToVoter::Propose { name, base, change, elsewhere, prepared_floor, superseded, seen, metadata_only }
+        ToVoter::Propose {
+            name,
+            base,
+            change,
+            elsewhere,
+            prepared_floor,
+            superseded,
+            seen: self.seen.clone(),
+            metadata_only,
+        }
     }
 
     /// Takes every lane as far as it is sealed and indexed, and holds back what lacks a dependency.
@@ -168,8 +173,8 @@ impl Cutter {
         // The floor may have passed writes that are lost since. A rename that was stamped below it would pass for late.
         cut.time = cut.time.max(prepared_floor.time);
         self.late.note_taken(cx, &mut self.checks, &cut);
+        sightings::note(&mut self.seen, &self.base, &by_lane, &cut);
         self.base = Arc::new(cut);
-        self.sightings.note(cx, &base, &offers, &self.base);
     }
 
     /// Ends a round whose cut a majority has stored. While the site waits, the tickets stay for a later one.

@@ -41,18 +41,8 @@ impl Cutter {
                     .chain(self.proposed.iter().filter(|_| self.proposed != self.published))
                 {
                     let prepared_floor = Some(cx.floor().pledge.prepared_floor.clone());
-                    let (elsewhere, seen) =
-                        (self.heard.proposed.clone(), self.sightings.seen(&self.catch_up.goal));
-                    tell(
-                        cx,
-                        self.proposal(
-                            *name,
-                            (None, cut.clone()),
-                            Some(elsewhere),
-                            prepared_floor,
-                            Some(seen),
-                        ),
-                    );
+                    let elsewhere = self.heard.proposed.clone();
+                    tell(cx, self.proposal(*name, (None, cut.clone()), Some(elsewhere), prepared_floor));
                 }
                 if let Some((name, _)) = self.published {
                     tell(cx, ToVoter::Publish { name, tickets: Arc::default(), policy: None });
@@ -110,6 +100,7 @@ impl Cutter {
             self.checks.doubt(cx.next_id());
         }
         Arc::make_mut(&mut self.base).join(&known);
+        report.seen.take().inspect(|seen| self.seen.join(seen));
         self.is_base_tentative &= !report.counts;
     }
 

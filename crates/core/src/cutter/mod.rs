@@ -40,6 +40,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use plait_model::history::seen::Seen;
 use plait_model::status::{FloorStatus, Status};
 use plait_model::{Cut, CutName, LaneId, NodeId, Position};
 use plait_protocol::Now;
@@ -57,7 +58,6 @@ use self::late::Late;
 use self::roster::{Participant, Roster};
 use self::round_limiter::RoundLimiter;
 use self::schedule::Schedule;
-use self::sightings::Sightings;
 use self::sites::Sites;
 use self::status_calls::StatusCalls;
 use self::storing::Storing;
@@ -75,7 +75,8 @@ enum Phase {
 }
 
 pub struct Cutter {
-    sightings: Sightings,
+    /// It covers `base`.
+    seen: Seen,
     pub since: Now,
     pub precedence: Precedence,
     /// The round under way, or the last.
@@ -159,7 +160,7 @@ impl Cutter {
             stragglers: Stragglers::default(),
             remote_cut: None,
             surveyor: Surveyor::new(cx),
-            sightings: Sightings::new(cx),
+            seen: cx.cuts().seen.clone(),
             checks: Checks::new(cx),
             metadata_only: true,
             late: Late::default(),

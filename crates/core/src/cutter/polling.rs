@@ -39,7 +39,7 @@ impl Cutter {
         let (waiting, admitting) = (self.catch_up.waiting.is_some(), self.tickets.are_admitting());
         let is_unheard = |&node: &NodeId| self.roster.presence(node) != Presence::Up;
         let poll = Poll {
-            seen: self.sightings.seen(&self.catch_up.goal),
+            seen: self.catch_up.goal.is_within(|lane| self.base.upto(lane)).then(|| self.seen.clone()),
             round: self.round,
             quorate: self.quorate,
             precedence: self.precedence,

@@ -1,34 +1,34 @@
-//! How late the other sites' writes in the cutter's cut may be.
+//! How late the records are that a round adds to the cutter's cut.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use plait_model::history::seen::Seen;
-use plait_model::{Cut, Offset};
+use plait_model::{Cut, LaneId};
 use plait_protocol::wire::round::Offer;
 
-use crate::state::context::Context;
-
-pub struct Sightings {
-    seen: Seen,
-    /// That covers this cut.
-    through: Arc<Cut>,
-}
-
-impl Sightings {
-    pub fn new(cx: &Context) -> Self {
-        Self { seen: cx.floor().seen.clone(), through: cx.cuts().known.clone() }
-    }
-
-    /// Nothing is known while the site lacks a part of what it has `published`, since its sessions may have seen that.
-    pub fn seen(&self, published: &Cut) -> Seen {
-        if published.is_within(|lane| self.through.upto(lane)) { self.seen.clone() } else { Seen::default() }
-    }
-
-    /// The `offers` have taken `base` to `cut`. What the base has from elsewhere, as from another site, comes without times.
-    pub fn note(&mut self, cx: &Context, base: &Cut, offers: &[(&Offer, Offset)], cut: &Arc<Cut>) {
-        cx.topology().sites.iter().for_each(|site| self.seen.extend_to(site.id, base.time));
-        base.lanes.differing(&self.through.lanes).for_each(|(&lane, _)| self.seen.note(lane, base.time));
-        offers.iter().for_each(|(offer, _)| self.seen.note(offer.lane, offer.time));
-        self.through = cut.clone();
+/// The `offers`, and other sites' cuts, have taken `base` to `cut`. Where those release chunks that no offer has
+/// a time for, the cut's own time stands in.
+pub fn note(seen: &mut Seen, base: &Cut, offers: &BTreeMap<LaneId, &Offer>, cut: &Cut) {
+    for (&lane, taken) in cut.lanes.differing(&base.lanes) {
+        let offer = offers.get(&lane);
+        if let Some(Offer { times, needs, .. }) = offer {
+            times.iter().filter(|&&(end, _)| end <= taken.upto).for_each(|&(_, time)| seen.note(lane, time));
+            for (_, need) in
+                needs.iter().filter(|(log, need)| taken.reach(*log) > need.from.max(base.reach(lane, *log)))
+            {
+                seen.note(lane, if need.time == 0 { cut.time } else { need.time });
+            }
+        }
+        let Some(before) = base.lanes.get(&lane).filter(|it| !it.held.is_copy_of(&taken.held)) else {
+            continue;
+        };
+        let Some(offered) = offer.map_or(Some(&[][..]), |it| it.only.as_deref()) else { continue };
+        if before
+            .held
+            .iter()
+            .any(|(log, &reach)| taken.reach(*log) > reach && offered.binary_search(log).is_err())
+        {
+            seen.note(lane, cut.time);
+        }
     }
 }

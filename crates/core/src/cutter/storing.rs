@@ -53,7 +53,7 @@ impl Storing {
                 elsewhere: None,
                 prepared_floor: None,
                 superseded: None,
-                seen: None,
+                seen: Default::default(),
                 metadata_only,
             };
             self.voters.keys().for_each(|&voter| cx.send(voter, Message::ToVoter(again.clone())));

@@ -62,6 +62,7 @@ mod tests {
                         end,
                         deps,
                         kind,
+                        time: 0,
                         unchecked,
                         borrowed: None,
                         container,
@@ -71,7 +72,8 @@ mod tests {
                 )
             };
         let needs = (1..).zip(chunks).map(need).collect();
-        let offer = Offer { lane, upto: 9, time: 0, needs, only: None, furthest: Vec::new() };
+        let offer =
+            Offer { lane, upto: 9, time: 0, times: Vec::new(), needs, only: None, furthest: Vec::new() };
         barred(&[(&offer, 9)], |_, _| false).iter().map(|at| at.log).collect()
     }
 

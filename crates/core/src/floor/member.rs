@@ -55,7 +55,6 @@ impl Member {
             (floor.latest, floor.revision) = (None, None);
             floor.saving.iter_mut().for_each(|(_, revision)| *revision = None);
         }
-        floor.seen.clone_from(&poll.seen);
         let has_it = floor.latest.as_ref().map_or(0, |it| it.id) >= poll.revision;
         (floor.is_current, floor.is_awaited) = (has_it && is_caught_up, poll.awaits_sweeps);
         // Each answer has all snapshots, so a cutter that is slow to give one is asked less often.

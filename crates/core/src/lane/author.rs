@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use plait_model::access::Bearer;
 use plait_model::batch::{Batch, BatchIndex, Chunk, HEADER, Hint, Opener, Part, Record};
-use plait_model::history::seen::Seen;
+use plait_model::history::seen::Outlook;
 use plait_model::retained::Claim;
 use plait_model::{
     Container, Deps, LaneId, LogId, Offset, Path, Piece, Position, SessionId, Time, codec, deep, path, stored,
@@ -20,6 +20,7 @@ use plait_protocol::{Error, Now};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::closing::{Closing, InFlight, Urgency};
+use super::outlooks::Outlooks;
 use crate::state::context::Context;
 use crate::state::io::ConnId;
 
@@ -52,8 +53,8 @@ pub struct Log {
     pub is_limited: bool,
     /// Its last operation left an atomic change unfinished.
     pub mid_change: bool,
-    /// Its session has seen another site's writes before this site showed them.
-    pub reads_early: bool,
+    /// What its session has seen, and the site does not show yet.
+    pub unshown: Deps,
     /// Its writer sends each operation as soon as the last is acknowledged, so waiting gathers no more of them.
     pub eager: bool,
 }
@@ -76,7 +77,7 @@ impl Log {
             has_unchecked: false,
             is_limited: false,
             mid_change: false,
-            reads_early: false,
+            unshown: Deps::default(),
             eager: false,
         }
     }
@@ -151,8 +152,7 @@ pub struct Author {
     index_bytes: usize,
     chunks: Vec<OpenChunk>,
     chunk_of: FxHashMap<LogId, usize>,
-    /// What each log depends on and the node's cut lacks, until the node has caught up.
-    ahead: FxHashMap<LogId, Deps>,
+    outlooks: Outlooks,
     hints: Vec<(Container, Path, usize)>,
     /// Container, NUL, directory.
     hinted: FxHashSet<Box<[u8]>>,
@@ -185,7 +185,7 @@ impl Author {
             end: 0,
             sealed: 0,
             last_log: 0,
-            ahead: FxHashMap::default(),
+            outlooks: Outlooks::default(),
             data: vec![0; HEADER],
             changes: Vec::new(),
             index_bytes: 0,
@@ -263,12 +263,10 @@ impl Author {
                 edit.change.pieces_mut().ok_or_else(takes_none)?.push(piece);
             }
         }
-        let is_unshown =
-            |it: &Position| it.lane.author().site != cx.me().site && !cx.cuts().known.contains(*it);
-        log.reads_early |= op.deps.positions.iter().any(is_unshown);
-        let seen = (!log.reads_early && !self.is_ahead(cx, log, &op.deps)).then_some(&cx.floor().seen);
+        let outlook = self.outlooks.of(cx, &op, log.opening.as_ref(), &mut log.unshown);
         let mark = self.changes.len();
-        let records = self.encode(&container, seen, &mut op).inspect_err(|_| self.changes.truncate(mark))?;
+        let records =
+            self.encode(&container, outlook, &mut op).inspect_err(|_| self.changes.truncate(mark))?;
         records.iter().for_each(|(path, ..)| self.hint(&container, path));
         if staged.is_some() {
             self.hint_at_upload(&container);
@@ -345,23 +343,10 @@ impl Author {
         Ok(block)
     }
 
-    /// Whether the session may have seen more than the site now shows, as one that has outlived a restore has.
-    fn is_ahead(&mut self, cx: &Context, log: &Log, deps: &Deps) -> bool {
-        if cx.is_caught_up() {
-            self.ahead.clear();
-            return false;
-        }
-        let mut ahead = self.ahead.remove(&log.id).unwrap_or_default();
-        log.opening.iter().chain([deps]).for_each(|deps| ahead.merge(deps.clone()));
-        let is_ahead = !cx.cuts().known.satisfies(&ahead);
-        self.ahead.extend(is_ahead.then_some((log.id, ahead)));
-        is_ahead
-    }
-
     fn encode(
         &mut self,
         container: &Container,
-        seen: Option<&Seen>,
+        outlook: Option<Outlook>,
         op: &mut Op,
     ) -> Result<Vec<(Path, Time, Range<usize>)>, Error> {
         let too_large = || Error::Invalid("the operation is too large".into());
@@ -380,14 +365,7 @@ impl Author {
                 edit.change.check().map_err(Error::Invalid)?;
             }
             let from = self.changes.len();
-            if let Some(seen) = seen {
-                stored::begin_with_lags(
-                    &edit.change,
-                    seen,
-                    (self.lane.author().site, op.time),
-                    &mut self.changes,
-                );
-            }
+            outlook.iter().for_each(|it| stored::begin(it, &mut self.changes));
             stored::encode_into(&edit.change, &mut self.changes);
             size += 32 + edit.path.as_bytes().len() + self.changes.len() - from;
             // Hints are counted too: those of a long path outweigh it.

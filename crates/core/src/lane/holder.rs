@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use super::primary::Primaries;
 use super::queued::{Queued, SecondCopy};
 use super::terms::TermKeeper;
-use super::tracker::needs_of;
+use super::tracker::need_of;
 use crate::ship::room;
 use crate::state::context::Context;
 
@@ -192,14 +192,19 @@ impl Holder {
 
     pub fn outlines_read(&mut self, cx: &mut Context, job: JobId, outlines: &[Outline]) {
         let Some(Scanning { asker, lane, from, shard }) = self.scans.remove(&job) else { return };
-        let (mut range, mut entries, mut needs, mut cleared, mut sealed, nothing) =
-            (from..from, Vec::new(), Vec::new(), Vec::new(), None, Cut::default());
+        let (mut range, mut entries, mut needs, mut cleared, mut sealed) =
+            (from..from, Vec::new(), Vec::new(), Vec::new(), None);
         for (header, index) in
             outlines.iter().map_while(|outline| Some((outline.header, outline.decode().ok()?)))
         {
             range.end = header.end();
             let Some(shard) = shard else {
-                needs.extend(needs_of(&index, (lane, header.start..range.end), &nothing));
+                needs.extend(
+                    index
+                        .chunks
+                        .iter()
+                        .map(|it| (it.log, need_of(&index, it, (lane, header.start..range.end)))),
+                );
                 cleared.extend(index.cleared);
                 let stated = index.sealed.unwrap_or(0);
                 sealed.get_or_insert(stated..stated).end = stated;

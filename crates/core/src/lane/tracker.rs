@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use plait_model::access::Policy;
-use plait_model::batch::{BatchIndex, Opener, Part};
+use plait_model::batch::{BatchIndex, Chunk, Opener, Part};
 use plait_model::{Container, Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time};
 use plait_protocol::wire::read_barrier::Exempt;
 use plait_protocol::wire::round::{Need, NeedKind, Offer};
 
 use super::borrowed::borrowed_by;
 use super::stretches::Stretches;
+use super::times::Times;
 
 const MOST_PER_LOG: usize = 128;
 /// After this many offers without progress, only a log's first need is offered.
@@ -28,44 +29,35 @@ const LEFT_OUT_AFTER: u32 = 2;
 /// A brief offer looks at so many of the resting logs, in turn.
 const LOOKED_AT: usize = 4096;
 
-/// The needs of a batch's chunks that `cut` does not satisfy.
-pub fn needs_of(
-    index: &BatchIndex<'_>,
-    (lane, range): (LaneId, Range<Offset>),
-    cut: &Cut,
-) -> impl Iterator<Item = (LogId, Need)> {
-    index.chunks.iter().filter_map(move |chunk| {
-        let unchecked = match &chunk.principal {
-            Opener::Unchecked(bearer) => Some(bearer.clone()),
-            Opener::Unnamed | Opener::Named(_) => None,
-        };
-        let borrowed = borrowed_by(index, chunk, (lane, range.start));
-        let kind = match chunk.part {
-            Part::Whole if cut.satisfies(&chunk.deps) && unchecked.is_none() && borrowed.is_none() => {
-                return None;
-            }
+/// The need of one of a batch's chunks.
+pub fn need_of(index: &BatchIndex<'_>, chunk: &Chunk<'_>, (lane, range): (LaneId, Range<Offset>)) -> Need {
+    Need {
+        from: range.start,
+        end: range.end,
+        deps: chunk.deps.clone(),
+        kind: match chunk.part {
             Part::Whole => NeedKind::Plain,
             Part::More => NeedKind::Unfinished,
             Part::Last => NeedKind::Finished,
-        };
-        let container = chunk.owner().and_then(|name| name.try_into().ok());
-        let (from, end, deps) = (range.start, range.end, chunk.deps.clone());
-        let is_unproven = index.unproven.binary_search(&chunk.log).is_ok();
-        Some((
-            chunk.log,
-            Need {
-                from,
-                end,
-                deps,
-                kind,
-                unchecked,
-                borrowed,
-                container,
-                is_unproven,
-                session: chunk.session as u16,
-            },
-        ))
-    })
+        },
+        time: chunk.time,
+        unchecked: match &chunk.principal {
+            Opener::Unchecked(bearer) => Some(bearer.clone()),
+            Opener::Unnamed | Opener::Named(_) => None,
+        },
+        borrowed: borrowed_by(index, chunk, (lane, range.start)),
+        container: chunk.owner().and_then(|name| name.try_into().ok()),
+        is_unproven: index.unproven.binary_search(&chunk.log).is_ok(),
+        session: chunk.session as u16,
+    }
+}
+
+/// Whether it asks nothing of a cut.
+fn is_met(need: &Need) -> bool {
+    need.kind == NeedKind::Plain
+        && need.deps.is_empty()
+        && need.unchecked.is_none()
+        && need.borrowed.is_none()
 }
 
 fn unknown(range: Range<Offset>) -> Need {
@@ -74,6 +66,7 @@ fn unknown(range: Range<Offset>) -> Need {
         end: range.end,
         deps: Deps::default(),
         kind: NeedKind::Unknown,
+        time: 0,
         unchecked: None,
         borrowed: None,
         container: None,
@@ -99,7 +92,9 @@ impl Queue {
             *furthest = std::cmp::max_by_key(*furthest, position, |it| it.end);
         }
         let crowded = self.needs.len() >= MOST_PER_LOG;
+        let time = need.time;
         match self.needs.back_mut() {
+            Some(_) if is_met(&need) => {}
             Some(last) if last.kind == NeedKind::Unfinished && need.kind != NeedKind::Unknown => {
                 (last.end, last.kind) = (need.end, need.kind);
                 last.deps.merge(need.deps);
@@ -110,6 +105,12 @@ impl Queue {
             _ if crowded => self.needs.push_back(unknown(need.from..need.end)),
             _ => self.needs.push_back(need),
         }
+        self.add_time(time);
+    }
+
+    /// For a chunk that follows all of its needs. False if there are none.
+    fn add_time(&mut self, time: Time) -> bool {
+        self.needs.back_mut().map(|last| last.time = time.max(last.time)).is_some()
     }
 
     /// Whether the need borrows, and is known not to be cleared. An unknown stretch may hold the batch that does that.
@@ -157,21 +158,25 @@ impl Queue {
     }
 
     /// Drops what `cut` satisfies. A log that is stuck pays only for its first need.
-    fn prune(&mut self, cut: &Cut, reach: Offset) {
+    fn prune(&mut self, cut: &Cut, reach: Offset, times: &mut Times) {
         let is_open = |need: &mut Need| {
             need.deps.prune(cut);
             if need.kind == NeedKind::Unknown {
                 need.from = need.from.max(reach);
             }
-            let is_bare = need.deps.is_empty() && need.unchecked.is_none() && need.borrowed.is_none();
-            need.end > reach && !(need.kind == NeedKind::Plain && is_bare)
+            need.end > reach && !is_met(need)
         };
         let first = self.needs.front().map(|need| need.from);
-        while self.needs.pop_front_if(|need| !is_open(need)).is_some() {}
+        while let Some(met) = self.needs.pop_front_if(|need| !is_open(need)) {
+            times.note(met.end, met.time);
+        }
         let stood = first == self.needs.front().map(|need| need.from);
         self.offers_without_progress = if stood { self.offers_without_progress.saturating_add(1) } else { 0 };
         if !self.is_stuck() {
-            self.needs.retain_mut(is_open);
+            for _ in 0..self.needs.len() {
+                let Some(mut need) = self.needs.pop_front() else { break };
+                if is_open(&mut need) { self.needs.push_back(need) } else { _ = self.add_time(need.time) }
+            }
         }
     }
 
@@ -186,6 +191,7 @@ pub struct Tracker {
     lane: LaneId,
     upto: Offset,
     time: Time,
+    times: Times,
     logs: BTreeMap<LogId, Queue>,
     /// The logs that brief offers leave out, and the next of them to look at.
     resting: BTreeMap<LogId, Queue>,
@@ -195,8 +201,8 @@ pub struct Tracker {
 
 impl Tracker {
     pub fn new(lane: LaneId) -> Self {
-        let (logs, resting, read) = Default::default();
-        Self { lane, upto: 0, time: 0, logs, resting, turn: 0, read }
+        let (logs, resting, read, times) = Default::default();
+        Self { lane, upto: 0, time: 0, times, logs, resting, turn: 0, read }
     }
 
     /// Wakes the log if it rests.
@@ -210,7 +216,23 @@ impl Tracker {
         let sealed = index.sealed.unwrap_or(0);
         self.read.add(range.clone(), sealed..sealed);
         self.time = index.chunks.iter().fold(self.time, |time, chunk| time.max(chunk.time));
-        needs_of(index, (self.lane, range), cut).for_each(|(log, need)| self.queue(log).push(need));
+        for chunk in &index.chunks {
+            let is_free = chunk.part == Part::Whole
+                && cut.satisfies(&chunk.deps)
+                && !matches!(chunk.principal, Opener::Unchecked(_))
+                && borrowed_by(index, chunk, (self.lane, range.start)).is_none();
+            if !is_free {
+                let need = need_of(index, chunk, (self.lane, range.clone()));
+                self.queue(chunk.log).push(need);
+            } else if !self
+                .logs
+                .get_mut(&chunk.log)
+                .or(self.resting.get_mut(&chunk.log))
+                .is_some_and(|it| it.add_time(chunk.time))
+            {
+                self.times.note(range.end, chunk.time);
+            }
+        }
         self.clear(&index.cleared);
     }
 
@@ -257,7 +279,7 @@ impl Tracker {
         for (log, queue) in &mut self.logs {
             let Some(gap) = queue.next_unknown().filter(|gap| range.contains(&gap.start)) else { continue };
             for need in std::mem::take(&mut queue.needs) {
-                if need != unknown(gap.clone()) {
+                if need != (Need { time: need.time, ..unknown(gap.clone()) }) {
                     queue.push(need);
                     continue;
                 }
@@ -265,6 +287,9 @@ impl Tracker {
                 found.filter(|need| gap.contains(&need.from)).for_each(|need| queue.push(need));
                 if range.end < gap.end {
                     queue.push(unknown(range.end..gap.end));
+                }
+                if !queue.add_time(need.time) {
+                    self.times.note(gap.start, need.time);
                 }
             }
         }
@@ -316,6 +341,7 @@ impl Tracker {
             lane,
             upto,
             time,
+            times: self.times.from(cut.upto(lane)),
             needs,
             only,
             furthest,
@@ -335,7 +361,7 @@ impl Tracker {
         let (mut needs, upto) = (Vec::new(), cut.upto(self.lane));
         self.logs.retain(|&log, queue| {
             let reach = cut.reach(self.lane, log);
-            queue.prune(cut, reach);
+            queue.prune(cut, reach, &mut self.times);
             match only {
                 Some(_) if queue.may_be_left_out(upto) => {
                     // An unknown stretch is still to be read.
@@ -350,8 +376,11 @@ impl Tracker {
             let small = |need: &&Need| need.deps.entries() <= MOST_OFFERED;
             let shown = queue.needs.iter().take(shown).take_while(small).count();
             needs.extend(queue.needs.iter().take(shown).map(|need| (log, queue.offered(need, &self.read))));
-            let rest =
-                |next: &Need| Need { container: next.container.clone(), ..unknown(next.from..self.upto) };
+            let rest = |next: &Need| Need {
+                container: next.container.clone(),
+                time: queue.needs.back().map_or(0, |last| last.time),
+                ..unknown(next.from..self.upto)
+            };
             needs.extend(queue.needs.get(shown).map(|next| (log, rest(next))));
             // A brief offer must name a log to release it.
             !queue.needs.is_empty() || (only.is_some() && reach < upto)

@@ -397,6 +397,8 @@ impl Voter {
     }
 
     pub fn report(&mut self, cx: &mut Context, route: Route, poll: &Poll, progress: Progress) {
+        poll.seen.iter().for_each(|seen| cx.note_seen(seen));
+        cx.cuts_mut().has_seen_all = poll.seen.is_some();
         let round = poll.round;
         let Progress { offers, indexed, node_report, tails, checked } = progress;
         let listed = cx
@@ -434,6 +436,7 @@ impl Voter {
             want: self.want(cx.now()),
             wants_remote_cut: cx.early_demand().is_wanted(cx.now()),
             known: (!cutter_has_it).then(|| cx.cuts().known.clone()),
+            seen: (!cutter_has_it).then(|| cx.cuts().seen.clone()),
             elsewhere: (!cutter_has_it).then(|| cx.cuts().elsewhere.clone()),
             pledged: (!cutter_has_it).then(|| {
                 (cx.floor().pledge.prepared_floor.clone(), cx.floor().pledge.retained.floor.clone())
@@ -496,7 +499,7 @@ impl Voter {
         if !self.has_data() {
             Arc::make_mut(&mut cut).terms.insert(STILL_FILLING, 0);
         }
-        cx.submit(Job::SaveCut { id, cut });
+        cx.submit(Job::SaveCut { id, cut, seen: cx.cuts().seen.clone() });
         id
     }
 

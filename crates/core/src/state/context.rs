@@ -164,7 +164,7 @@ impl Context {
             repair_after: setup.repair_after,
             io,
             cluster,
-            cuts: Cuts::new(setup.disk.cut, setup.disk.elsewhere),
+            cuts: Cuts::new(setup.disk.cut, setup.disk.seen, setup.disk.elsewhere),
             early_demand: EarlyDemand::default(),
             disk,
             seals: Seals::default(),

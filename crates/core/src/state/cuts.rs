@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use plait_model::cut::Elsewhere;
+use plait_model::history::seen::Seen;
 use plait_model::topology::Site;
 use plait_model::{Cut, CutName, LaneId, Offset};
 use plait_protocol::early::EarlyCut;
@@ -20,6 +21,10 @@ pub struct Cuts {
     pub known: Arc<Cut>,
     /// Its name, if it is exactly one cutter's cut.
     pub known_name: Option<CutName>,
+    /// It covers that cut.
+    pub seen: Seen,
+    /// By the last poll, it also covers all that the site has published.
+    pub has_seen_all: bool,
     /// The cut that sessions read at. Each covers the one before. `None` until the node has caught up.
     pub published: Option<(CutName, Arc<Cut>)>,
     pub elsewhere: Arc<Elsewhere>,
@@ -70,9 +75,21 @@ pub fn stays_stranded(cx: &Context, cut: &EarlyCut) -> bool {
         && cx.other_sites().all(has_spoken)
 }
 
+impl Context {
+    /// Comes before the cut that it covers.
+    pub fn note_seen(&mut self, seen: &Seen) {
+        self.cuts.seen.join(seen);
+    }
+}
+
 impl Cuts {
-    pub fn new(stored: Option<Cut>, elsewhere: Elsewhere) -> Self {
-        Self { known: Arc::new(stored.unwrap_or_default()), elsewhere: elsewhere.into(), ..Self::default() }
+    pub fn new(stored: Option<Cut>, seen: Seen, elsewhere: Elsewhere) -> Self {
+        Self {
+            known: Arc::new(stored.unwrap_or_default()),
+            seen,
+            elsewhere: elsewhere.into(),
+            ..Self::default()
+        }
     }
 
     /// Whether any cutter has sent it a cut since it started.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::disk::JobId;
-use plait_model::history::seen::Seen;
 use plait_model::retained::{Claim, Kept, KeptSet, Pledge};
 use plait_model::{Cut, NodeId, Retained, codec};
 use plait_protocol::wire::client::lease_term;
@@ -22,8 +21,6 @@ pub struct Floor {
     pub pledge: Pledge,
     /// When the ages in its history were right, or `None` if they are from before the start.
     pub revised: Option<Now>,
-    /// As of the last poll.
-    pub seen: Seen,
     pub prepared_floor_checksum: u32,
     /// The last revision from the cutter that the node follows, and the last of them that is on its disk.
     pub latest: Option<Arc<Revision>>,
@@ -77,7 +74,6 @@ impl Floor {
             prepared_floor_checksum: prepared_floor_checksum(&pledge.prepared_floor),
             pledge,
             revised: None,
-            seen: Seen::default(),
             history,
             latest: None,
             revision: None,

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::disk::Job;
-use plait_model::history::seen::Seen;
 use plait_model::retained::Pledged;
 use plait_model::topology::Site;
 use plait_model::{Cut, Topology};
@@ -32,12 +31,6 @@ impl Context {
     pub fn raise_prepared_floor(&mut self, prepared_floor: Option<Arc<Cut>>) {
         if prepared_floor.is_some_and(|prepared_floor| self.lift_prepared_floor(&prepared_floor)) {
             self.save_pledge();
-        }
-    }
-
-    pub fn note_seen(&mut self, seen: Option<Seen>) {
-        if let Some(seen) = seen {
-            self.floor.seen = seen;
         }
     }
 

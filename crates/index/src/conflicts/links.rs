@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 
 use plait_model::change::Verb;
-use plait_model::history::{Action, Step, seen};
+use plait_model::history::seen::Outlook;
+use plait_model::history::{Action, Step};
 use plait_model::ties::{Relisting, Ties};
 use plait_model::{Change, Kind, OrderKey, SiteId, stored};
 
@@ -66,15 +67,14 @@ pub fn can_be_overlooked(verb: Verb, change: &[u8]) -> bool {
         && stored::decode(change).is_ok_and(|it| Role::of(&it, OrderKey::default()).can_be_overlooked())
 }
 
-/// For each site, the oldest change so far of some kind, which has seen the least. It comes with its lags.
-type Oldest = BTreeMap<SiteId, (Step, Vec<u8>)>;
+/// For each site, the oldest change so far of some kind, which has seen the least.
+type Oldest = BTreeMap<SiteId, (Step, Outlook)>;
 
 fn unaware_of(oldest: &Oldest, earlier: &Step) -> Option<Step> {
-    let is_unaware = |(site, (step, lags)): &(&SiteId, &(Step, Vec<u8>))| {
-        seen::latest(lags, (**site, step.key.time), earlier.position.lane)
-            .is_some_and(|it| it < earlier.key.time)
+    let is_unaware = |(step, outlook): &&(Step, Outlook)| {
+        outlook.misses(step.origin(), earlier.position, earlier.key.time)
     };
-    oldest.iter().find(is_unaware).map(|(_, (step, _))| *step)
+    oldest.values().find(is_unaware).map(|(step, _)| *step)
 }
 
 /// Takes a path's changes, newest first.
@@ -91,7 +91,7 @@ pub struct Search {
 
 impl Search {
     /// The later side and this one, if they are in conflict.
-    pub fn meet(&mut self, Met { step, lags, role }: &Met) -> Option<[Step; 2]> {
+    pub fn meet(&mut self, Met { step, outlook, role, .. }: &Met) -> Option<[Step; 2]> {
         use Action::*;
         let is_write = matches!(step.action, Append | Write | Truncate);
         let later = match role {
@@ -106,7 +106,8 @@ impl Search {
         };
         let note = |oldest: &mut Oldest| {
             oldest.extend(
-                (!lags.is_empty()).then(|| (step.position.lane.author().site, (*step, lags.clone()))),
+                (!outlook.lags.is_empty())
+                    .then(|| (step.position.lane.author().site, (*step, outlook.clone()))),
             );
         };
         match role {

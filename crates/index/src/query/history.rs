@@ -38,6 +38,7 @@ pub fn as_of(
             Ok(answers.remove(0))
         }
         Ok(_) | Err(Error::Expired) => Ok(Answer { found: Found::Expired, decided_by: Vec::new() }),
+        Err(Error::Doubtful(doubt)) => Ok(Answer { found: Found::Doubtful(doubt), decided_by: Vec::new() }),
         Err(error) => Err(error),
     }
 }

@@ -1,8 +1,8 @@
 //! One pass over all of a replica's records, and the removal of those that are dead.
 
-use plait_model::Block;
 use plait_model::history::History;
 use plait_model::usage::{Region, Survey, Usage};
+use plait_model::{Block, stored};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::blocks::Blocks;
@@ -97,7 +97,9 @@ impl Pass {
             // A record and its parts go together.
             let stays = if record.in_parts { !self.dead_in_parts.contains(key) } else { matters };
             removed += usize::from(!stays);
-            Ok(stays || self.twins.has(key)?)
+            let is_resent =
+                || !record.in_parts && stored::outlook(&value[1..]).is_some_and(|it| it.is_resent);
+            Ok(stays || self.twins.has(key)? || is_resent())
         };
         inquiry.table.prune(Sieve {
             first: (PRUNED_BY, &Pruned::row(inquiry.retained, left, inquiry.lost)),

@@ -13,6 +13,37 @@ pub struct AsOf {
     pub side: Option<SiteId>,
 }
 
+impl AsOf {
+    /// Whether the time was read from a clock. No write is [stamped](super::times::is_stamp) with such a one.
+    pub fn is_by_a_clock(self) -> bool {
+        !super::times::is_stamp(self.time)
+    }
+}
+
+/// Why the records of a path do not tell which state is meant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubt {
+    /// A change was made before the time, and has this later stamp.
+    StampedAhead(Path, Time),
+    /// The side's last change does not say what it had seen.
+    UnknownSide(Path),
+}
+
+impl std::fmt::Display for Doubt {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::StampedAhead(path, stamp) => write!(
+                f,
+                "{path:?} was changed before that time, but the change is dated {}, since some site's clocks ran ahead: use a time from `plait history`",
+                super::times::format(*stamp)
+            ),
+            Self::UnknownSide(path) => {
+                write!(f, "it is not known what that site had seen when it last changed {path:?}")
+            }
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HistoryQuery {
     /// Up to `limit` of the path's changes, from the one with the key `last` downwards.
@@ -71,6 +102,13 @@ pub struct Step {
     pub action: Action,
     /// The bytes that it wrote.
     pub bytes: u64,
+}
+
+impl Step {
+    /// Where and when it was made.
+    pub fn origin(&self) -> (SiteId, Time) {
+        (self.position.lane.author().site, self.key.time)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

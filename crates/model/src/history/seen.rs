@@ -1,55 +1,96 @@
 //! How much of the other sites' writes a site showed when it took a write. Conflicts are found by that.
 //!
-//! It is the latest time of a record from each site, for shared and for bulk lanes. So a later record was surely unseen,
-//! and an earlier one passes for seen, though its lane may have been slower than another.
+//! It is the latest time of a shown record from each site, for shared and for bulk lanes, and the places at which some
+//! lanes and logs had fallen behind. Any other record with an earlier time passes for seen.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LaneId, SiteId, Time};
+use crate::cut::EVERY_LOG;
+use crate::{LaneId, Position, SiteId, Time};
 
-/// A stored lag has this many significant bits, and is rounded down.
-const DIGITS: u32 = 10;
+/// The shared or the bulk lanes of one site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Source(usize);
 
-/// Two times for each site, in the order of their ids.
+impl Source {
+    pub fn of(lane: LaneId) -> Self {
+        Self(2 * usize::from(lane.author().site.0) + usize::from(lane.is_bulk()))
+    }
+
+    /// Those of all sites but `own`, in order.
+    fn besides(own: SiteId) -> impl Iterator<Item = Self> {
+        (0..2 * usize::from(SiteId::LIMIT)).filter(move |place| place / 2 != usize::from(own.0)).map(Self)
+    }
+}
+
+/// For each [`Source`], a time after which a cut shows no record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seen(Vec<Time>);
 
-fn place(lane: LaneId) -> usize {
-    2 * usize::from(lane.author().site.0) + usize::from(lane.is_bulk())
-}
-
 impl Seen {
-    /// Gives `time` to the sites up to `last` that have none.
-    pub fn extend_to(&mut self, last: SiteId, time: Time) {
-        self.0.resize(self.0.len().max(2 * usize::from(last.0) + 2), time);
-    }
-
     pub fn note(&mut self, lane: LaneId, time: Time) {
-        self.0.get_mut(place(lane)).into_iter().for_each(|latest| *latest = time.max(*latest));
+        self.raise(Source::of(lane), time);
     }
 
-    /// Whether there is no other site, or nothing is known.
-    pub fn is_empty(&self) -> bool {
-        self.0.len() <= 2
+    fn raise(&mut self, Source(place): Source, time: Time) {
+        self.0.resize(self.0.len().max(place + 1), 0);
+        self.0[place] = time.max(self.0[place]);
     }
 
-    /// How far each other site's times lag a write's, in two bytes each.
-    pub fn lags(&self, own: SiteId, write: Time) -> impl Iterator<Item = u8> {
-        let others = self.0.chunks(2).zip(0..).filter(move |&(_, site)| site != own.0);
-        others.flat_map(|(times, _)| times).flat_map(move |&time| {
-            let lag = write.saturating_sub(time);
-            let shift = (u64::BITS - lag.leading_zeros()).saturating_sub(DIGITS);
-            ((shift << DIGITS) as u16 | (lag >> shift) as u16).to_le_bytes()
+    pub fn join(&mut self, other: &Seen) {
+        other.0.iter().enumerate().for_each(|(place, &time)| self.raise(Source(place), time));
+    }
+
+    /// [`Outlook::lags`] for a write at `own`, in a cluster whose sites go up to `last`.
+    pub fn lags(&self, (own, write): (SiteId, Time), last: SiteId) -> impl Iterator<Item = u64> {
+        let sources = Source::besides(own).take_while(move |it| it.0 / 2 <= usize::from(last.0));
+        sources.map(move |Source(place)| match self.0.get(place) {
+            None | Some(0) => 0,
+            Some(&time) => write.saturating_sub(time) + 1,
         })
     }
 }
 
-/// The time after which the write with these `lags`, at the site `own`, had seen nothing of `lane`.
-pub fn latest(lags: &[u8], (own, write): (SiteId, Time), lane: LaneId) -> Option<Time> {
-    let site = Some(lane.author().site).filter(|&site| site != own)?;
-    let lag = lags.as_chunks().0.get(place(lane) - if site > own { 2 } else { 0 })?;
-    let lag = u64::from(u16::from_le_bytes(*lag));
-    Some(write.saturating_sub((lag % (1 << DIGITS)) << (lag >> DIGITS)))
+/// What a record says of the moment at which it was made.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outlook {
+    /// For each source of the other sites, one more than how far its latest time lay before the record's, or zero if
+    /// nothing of it showed. There are none if the writer may have seen more than its node knew.
+    pub lags: Vec<u64>,
+    /// The site showed these logs, or every log of these lanes, only so far.
+    pub behind: Vec<Position>,
+    /// How far the record's time was ahead of its site's clock, if that was at least [`Self::LEAST_LEAD`].
+    pub lead: Time,
+    /// It is of a rename or a copy that was sent to another node before, whose copy may turn up at any time.
+    pub is_resent: bool,
+}
+
+impl Outlook {
+    /// Clocks that are kept in step differ by less.
+    pub const LEAST_LEAD: Time = crate::ids::SECOND / 4;
+
+    /// Releases 0.10.0 to 0.12.0 stored only lags, each as ten bits and a shift.
+    pub fn from_rounded(lags: &[u8]) -> Self {
+        let lags = lags.as_chunks().0.iter().map(|lag| u64::from(u16::from_le_bytes(*lag)));
+        Self {
+            lags: lags.map(|lag| ((lag % 1024) << (lag / 1024)).saturating_add(1)).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// For a record of that site and time, the time after which it had seen nothing of each source.
+    pub fn latest(&self, (own, write): (SiteId, Time)) -> impl Iterator<Item = (Source, Time)> {
+        let time = move |lag: &u64| lag.checked_sub(1).map_or(0, |lag| write.saturating_sub(lag));
+        Source::besides(own).zip(self.lags.iter().map(time))
+    }
+
+    /// Whether such a record had surely not seen the one with this position and time.
+    pub fn misses(&self, own: (SiteId, Time), at: Position, time: Time) -> bool {
+        let ends_before =
+            |it: &Position| it.lane == at.lane && [at.log, EVERY_LOG].contains(&it.log) && it.end < at.end;
+        self.latest(own).any(|(source, latest)| source == Source::of(at.lane) && latest < time)
+            || self.behind.iter().any(ends_before)
+    }
 }
 
 #[cfg(test)]
@@ -57,20 +98,30 @@ mod tests {
     use super::*;
     use crate::NodeId;
 
-    #[test]
-    fn a_stored_lag_never_makes_a_seen_write_unseen() {
-        let (now, lane) =
-            (1 << 61, |site| LaneId::new(NodeId { site: SiteId(site), number: 1 }, 0).with_bulk(true));
-        for lag in [0, 1, 1023, 1024, 1025, 86_400_123_456_789, now] {
-            let mut seen = Seen::default();
-            seen.extend_to(SiteId(2), 0);
-            seen.note(lane(2), now - lag);
-            let lags: Vec<_> = seen.lags(SiteId(1), now).collect();
-            let found = [0, 1, 2, 3].map(|site| latest(&lags, (SiteId(1), now), lane(site)));
-            assert!(
-                matches!(found, [Some(0), None, Some(time), None] if time - (now - lag) <= lag / 512),
-                "{lag}"
-            );
+    fn at(site: u8) -> Position {
+        Position {
+            lane: LaneId::new(NodeId { site: SiteId(site), number: 1 }, 0).with_bulk(true),
+            log: 1,
+            end: 9,
         }
+    }
+
+    #[test]
+    fn a_record_misses_just_what_is_later_than_its_site_had_seen() {
+        let own @ (_, now) = (SiteId(1), 1 << 61);
+        for lag in [0, 1, 1025, 86_400_123_456_789, now - 1] {
+            let mut seen = Seen::default();
+            seen.note(at(2).lane, now - lag);
+            let outlook = Outlook { lags: seen.lags(own, SiteId(3)).collect(), ..Outlook::default() };
+            let misses = |time| [0, 1, 2, 3].map(|site| outlook.misses(own, at(site), time));
+            assert_eq!(misses(now - lag), [true, false, false, true]);
+            assert_eq!(misses(now - lag + 1), [true, false, true, true]);
+        }
+    }
+
+    #[test]
+    fn rounded_lags_are_read() {
+        let outlook = Outlook::from_rounded(&[0, 0, 3, 2 << 2]);
+        assert_eq!([88, 89].map(|time| outlook.misses((SiteId(0), 100), at(1), time)), [false, true]);
     }
 }

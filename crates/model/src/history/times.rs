@@ -9,6 +9,30 @@ pub fn format(time: Time) -> String {
     humantime::format_rfc3339_nanos(UNIX_EPOCH + Duration::from_nanos(time)).to_string()
 }
 
+const MICROSECOND: Time = 1000;
+
+/// Whether a write may have this time. Whole microseconds are left to clocks, so that a read can tell which it was given.
+pub fn is_stamp(time: Time) -> bool {
+    !time.is_multiple_of(MICROSECOND)
+}
+
+/// The first time from `time` on that a write may have. The nanosecond before it names the state before the write.
+pub fn next_stamp(time: Time) -> Time {
+    time.saturating_add(2_u64.saturating_sub(time % MICROSECOND))
+}
+
+/// The stamp of a session that has seen `time` ahead of its clock. History names a version by its time alone, so each
+/// session goes on by a step of its own. Limited credentials may go 100 µs beyond a cut.
+pub fn stamp_after(time: Time, session: crate::SessionId) -> Time {
+    const SPREAD: Time = 1 << 16;
+    next_stamp(time.saturating_add(1 + session.wrapping_mul(time | 1) / (u64::MAX / SPREAD)))
+}
+
+/// What a clock with microseconds shows at `time`.
+pub fn by_a_clock(time: Time) -> Time {
+    time - time % MICROSECOND
+}
+
 /// Takes such as `2h` or `1day 12h`.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
     // `humantime` panics if the parts add up to just 2^64 seconds. Within these bounds they stay below that.

@@ -116,7 +116,12 @@ impl Outbox {
         let queued = self.queue.get_mut(self.sent)?;
         self.sent += 1;
         queued.attempts += 1;
-        let mut op = Op { follows_unchecked: past.has_unchecked, ..queued.op.clone() };
+        let mut op = Op {
+            follows_unchecked: past.has_unchecked,
+            is_early: past.early.is_some(),
+            is_resent: queued.attempts > 1,
+            ..queued.op.clone()
+        };
         if !std::mem::replace(&mut self.chained, true) {
             op.deps.positions.extend(past.last());
         }

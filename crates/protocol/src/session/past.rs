@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use plait_model::access::{Allowance, Shown};
 use plait_model::cut::{EVERY_LOG, keep_highest};
-use plait_model::history::AsOf;
+use plait_model::history::{AsOf, times};
 use plait_model::topology::ZoneId;
 use plait_model::{Cut, CutName, Deps, LaneCut, LaneId, LogId, Offset, Position, Time, View};
 use rustc_hash::FxHashMap;
@@ -17,9 +17,6 @@ use crate::wire::client::{Basis, Response, Seq, ZoneChoice};
 const COLLAPSE_AT: usize = 1024;
 /// Forgetting what was already named only makes a later chunk name it again.
 const REMEMBER: usize = 4 * COLLAPSE_AT;
-
-/// A stamp goes up to this many nanoseconds beyond a time that is ahead of the clock. Limited credentials may go 100 µs beyond a cut.
-const SPREAD: Time = 1 << 16;
 
 /// Tells a cache which of a session's earlier answers it may still repeat: those to calls made when
 /// `views` was at least the present `news`. Their views had all that the session has seen since.
@@ -146,15 +143,13 @@ impl Past {
         self.shown.push((after, new));
     }
 
-    /// A time above all that the session has seen or used, and no earlier than `clock`. History names a version by its time
-    /// alone, so sessions that have seen the same time go on from it by a step that depends on their random `id`.
+    /// A time above all that the session has seen or used, and no earlier than `clock`. `id` is the session's.
     pub(super) fn stamp(&mut self, clock: Time, id: u64) -> Time {
-        let step = if std::mem::take(&mut self.is_time_shared) {
-            id.wrapping_mul(self.time | 1) / (u64::MAX / SPREAD)
-        } else {
-            0
+        let is_shared = std::mem::take(&mut self.is_time_shared);
+        self.time = match is_shared && clock <= self.time {
+            true => times::stamp_after(self.time, id),
+            false => times::next_stamp(clock.max(self.time.saturating_add(1))),
         };
-        self.time = if clock > self.time { clock } else { self.time.saturating_add(1 + step) };
         self.time
     }
 

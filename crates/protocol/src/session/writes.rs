@@ -2,6 +2,7 @@
 
 use plait_model::access::Voucher;
 use plait_model::change::Payload;
+use plait_model::history::seen::Outlook;
 use plait_model::ids::later;
 use plait_model::{Change, OrderKey, Piece};
 
@@ -74,7 +75,9 @@ impl<W> Session<W> {
             let error = Error::Expired("the put that the rename follows".into());
             return self.events.push_back(Event::Done(waiter, Err(error)));
         }
-        let time = self.past.stamp(later(self.clock.0, now.saturating_sub(self.clock.1)), self.id);
+        let clock = later(self.clock.0, now.saturating_sub(self.clock.1));
+        let time = self.past.stamp(clock, self.id);
+        let lead = Some(time - clock).filter(|&lead| lead >= Outlook::LEAST_LEAD).unwrap_or(0);
         let locks = match self.locks.guarding(drafts.peek(), time) {
             Ok(locks) => locks,
             Err(error) => {
@@ -110,6 +113,9 @@ impl<W> Session<W> {
                 Op {
                     seq: self.next_id,
                     time,
+                    lead,
+                    is_early: false,
+                    is_resent: false,
                     deps: self.past.take_deps(),
                     edits,
                     payload,

@@ -92,7 +92,13 @@ pub struct Edit {
 pub struct Op {
     pub seq: Seq,
     pub time: Time,
+    /// See [`plait_model::history::seen::Outlook::lead`].
+    pub lead: Time,
     pub deps: Deps,
+    /// Its session has early views, so its earlier operations may follow what its site does not show.
+    pub is_early: bool,
+    /// It was sent before, perhaps to another node.
+    pub is_resent: bool,
     pub edits: Vec<Edit>,
     /// Becomes the last piece of every edit. Without an edit it is staged, and the
     /// acknowledgement says where.

@@ -53,8 +53,8 @@ pub enum ToVoter {
         prepared_floor: Option<Arc<Cut>>,
         /// Without a `base`: the stored cuts that the cutter has left out.
         superseded: Option<Arc<Cut>>,
-        /// As in the next [`Poll`], which may come after writes that follow from this cut.
-        seen: Option<Seen>,
+        /// It covers the cut.
+        seen: Seen,
         /// As in [`Poll`].
         metadata_only: bool,
     },
@@ -119,8 +119,8 @@ pub struct Poll {
     pub recalled_all: bool,
     /// The site's median clock.
     pub clock: Option<Time>,
-    /// It covers the round's cut.
-    pub seen: Seen,
+    /// It covers all that the site has published. `None` while the site lacks a part of that.
+    pub seen: Option<Seen>,
     pub topology: TopologyStamp,
     pub news: News,
     pub contacts: BTreeMap<SiteId, Contact>,
@@ -197,6 +197,7 @@ pub struct Report {
     pub known: Option<Arc<Cut>>,
     /// Given along with `known`.
     pub elsewhere: Option<Arc<Elsewhere>>,
+    pub seen: Option<Seen>,
     /// So are its prepared floor and its floor.
     pub pledged: Option<(Arc<Cut>, Arc<Cut>)>,
     pub offers: Vec<Offer>,
@@ -237,6 +238,8 @@ pub struct Offer {
     pub lane: LaneId,
     pub upto: Offset,
     pub time: Time,
+    /// The latest times of the chunks that follow no need. A cut may have one once it takes the lane to that offset.
+    pub times: Vec<(Offset, Time)>,
     /// In order within each log.
     pub needs: Vec<(LogId, Need)>,
     /// If given, no other log that the cut holds back may move. Their needs are left out, and lie within that cut's `upto`.
@@ -252,6 +255,8 @@ pub struct Need {
     pub end: Offset,
     pub deps: Deps,
     pub kind: NeedKind,
+    /// The latest time in the log before its next need. Zero if the primary has not read that.
+    pub time: Time,
     /// Credentials that must not be revoked.
     pub unchecked: Option<Box<Bearer>>,
     pub borrowed: Option<Box<Borrowed>>,
@@ -298,6 +303,8 @@ pub struct NodeReport {
     pub room: Room,
     /// Its retention window.
     pub retention: Option<Duration>,
+    /// Its length of history.
+    pub history: Option<Duration>,
     /// It may be on an empty or older disk.
     pub doubt: Option<DoubtId>,
     /// It counts as a witness all the same, by its notes.

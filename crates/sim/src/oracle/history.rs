@@ -68,6 +68,8 @@ pub struct Record {
     pub pieces: Vec<Piece>,
     /// For a rename's removal of the file that the record before it puts: how many losses its session knew of.
     pub departs_after: Option<usize>,
+    /// Its node could tell what its writer may have seen.
+    pub has_lags: bool,
 }
 
 impl Record {
@@ -134,6 +136,8 @@ pub struct History {
     /// Each chunk with what later ones of its session need not name again: what it names and, if it has no record
     /// to stand for that, what the session had seen.
     links: Vec<(Position, Deps, Vec<OpId>)>,
+    /// Each chunk, and its latest time.
+    pub chunks: Vec<(Position, Time)>,
     /// What is declared lost, and its causal past, which nothing may be left to name as a cause.
     pub orphans: OpSet,
 }
@@ -154,6 +158,7 @@ impl History {
         for chunk in outline.decode().expect("a batch decodes").chunks {
             let position = Position { lane, log: chunk.log, end };
             let seen = if chunk.records.is_empty() { causes_of(chunk.session) } else { Vec::new() };
+            self.chunks.push((position, chunk.time));
             self.links.push((position, chunk.deps.clone(), seen));
             for record in &chunk.records {
                 let id = self.by_key[&OrderKey { time: record.time, session: chunk.session }];
@@ -176,6 +181,7 @@ impl History {
                     path,
                     start: batch.header.start,
                     at: position,
+                    has_lags: stored::outlook(record.change).is_some_and(|it| !it.lags.is_empty()),
                     lost: false,
                     pieces: change.pieces().into(),
                     departs_after: change.moved_data().map(|moved_data| moved_data.losses as usize),

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use plait_model::{Path, Time, View};
+use plait_model::history::seen::Source;
+use plait_model::{OrderKey, Path, Position, Time, View};
 
-use super::Oracle;
 use super::history::OpSet;
+use super::{Effect, Oracle};
 
 impl Oracle {
     /// Each file's bytes.
@@ -44,12 +45,60 @@ impl Oracle {
         self.history.ops.iter().map(|op| op.key.time).collect()
     }
 
+    /// A path is listed if a site has put it while it showed neither another site's put nor anything later from such lanes.
+    pub fn check_unlisted(&mut self, view: &View, listed: &[&Path]) {
+        let (shown, mut due) = (self.shown(view), Vec::new());
+        for path in self.files.at_or_below(&Path::default()) {
+            let writes = self.files.writes(path);
+            let is_removed = |put: OrderKey| {
+                writes.iter().any(|(key, _, it)| {
+                    *key > put && key.session == put.session && matches!(it, None | Some(Effect::Delete))
+                })
+            };
+            let puts = writes.iter().filter_map(|&(key, id, effect)| {
+                let op = &self.history.ops[id];
+                let ([attempt], Some(Effect::Put(_))) = (&op.attempts[..], effect) else { return None };
+                let record = attempt.records.iter().find(|it| it.path == *path)?;
+                (shown.has(id) && !op.is_lost() && !self.may_have_expired(key.time - 1)).then_some((
+                    key,
+                    record,
+                    op.returned?,
+                ))
+            });
+            for (later, record, returned) in puts.clone() {
+                let site = record.at.lane.author().site;
+                let Some(cut) = self.cut_at(site, returned) else { continue };
+                for (earlier, other, _) in
+                    puts.clone().filter(|it| it.0 < later && it.1.at.lane.author().site != site)
+                {
+                    let overtakes = |&(at, time): &(Position, Time)| {
+                        Source::of(at.lane) == Source::of(other.at.lane)
+                            && time >= earlier.time
+                            && cut.contains(at)
+                    };
+                    if !(self.history.chunks.iter().any(overtakes)
+                        || (is_removed(earlier) && is_removed(later)))
+                    {
+                        due.push((path.clone(), [earlier, later], record.has_lags));
+                    }
+                }
+            }
+        }
+        for (path, keys, has_lags) in due {
+            self.checks.count(if has_lags {
+                "conflicts that must be listed"
+            } else {
+                "conflicts that no node could know"
+            });
+            require!(
+                !has_lags || listed.contains(&&path),
+                "history: the conflict of {keys:?} at {path:?} is not listed"
+            );
+        }
+    }
+
     /// The writer of a conflict's last side has not seen the other.
     pub fn check_conflict(&mut self, path: &Path, times: [Time; 2]) {
-        // A node cannot tell what an early session has seen at another.
-        if self.sessions.iter().any(|it| it.early) {
-            return;
-        }
         self.checks.count("conflicts");
         let writes = self.files.writes(path);
         let [earlier, later] =

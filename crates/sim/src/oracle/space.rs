@@ -55,6 +55,11 @@ impl Oracle {
         })
     }
 
+    /// The join of the site's cuts until then.
+    pub(super) fn cut_at(&self, site: SiteId, time: Now) -> Option<&Arc<Cut>> {
+        self.space.pasts.get(&site)?.iter().rfind(|(at, _)| *at <= time).map(|(_, cut)| cut)
+    }
+
     pub(super) fn check_window(&self, node: NodeId, floor: &Cut) {
         for old in self.old_cuts() {
             require!(old.covers(floor), "freed: {node} has {floor:?}, and a window ago a site had {old:?}");

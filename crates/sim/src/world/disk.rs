@@ -9,6 +9,7 @@ use plait_model::access::{Counts, Policy};
 use plait_model::batch::Batch;
 use plait_model::cut::Elsewhere;
 use plait_model::disk::{Job, Lack, Notes, Outcome, Recovered, Stock, Unnamed};
+use plait_model::history::seen::Seen;
 use plait_model::retained::Pledged;
 use plait_model::terms::Terms;
 use plait_model::{Cut, LaneId, Offset, Ranges, Topology};
@@ -57,6 +58,7 @@ pub struct Disk {
     pub(super) unreported: Vec<Batch>,
     pub(super) unsynced: VecDeque<Vec<Batch>>,
     cut: Option<(u64, Arc<Cut>)>,
+    seen: Seen,
     topology: Option<Arc<Topology>>,
     pledge: Option<(u64, Arc<Pledged>)>,
     pub(super) policy: Policy,
@@ -85,6 +87,7 @@ impl Disk {
             held: self.held(),
             compacted: compacted.map(|it| (it.header.lane, it.header.start..it.header.end())).collect(),
             cut,
+            seen: self.seen.clone(),
             topology,
             policy: self.policy.clone(),
             elsewhere: self.elsewhere.clone(),
@@ -301,7 +304,8 @@ impl Disk {
             Job::Truncate { lane, from } => {
                 Some(Outcome::Truncated { lane, ranges: self.delete(lane, from..Offset::MAX) })
             }
-            Job::SaveCut { id, cut } => {
+            Job::SaveCut { id, cut, seen } => {
+                self.seen.join(&seen);
                 if self.cut.as_ref().is_none_or(|&(newest, _)| newest < id) {
                     self.cut = Some((id, cut));
                 }

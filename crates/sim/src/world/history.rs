@@ -70,7 +70,9 @@ impl World {
     fn plant_cut(&mut self, site: SiteId, cut: &Cut) {
         let cut = Arc::new(cut.clone());
         for node in self.nodes_of(site) {
-            self.host(node).disk.run(Job::SaveCut { id: u64::MAX, cut: cut.clone() }, 0);
+            self.host(node)
+                .disk
+                .run(Job::SaveCut { id: u64::MAX, cut: cut.clone(), seen: Default::default() }, 0);
         }
     }
 }

@@ -95,8 +95,6 @@ fn the_longest_history_holds_while_the_site_restarts_without_its_node() {
         sim.world().history = ms(0);
         let time = put_and_delete(sim).await;
         sim.sleep(AGES).await;
-        restart_site(sim, SiteId(0));
-        sim.sleep(SOON).await;
         (0..3).for_each(|number| sim.world().end_process(node(0, number), plait_sim::Crash::Kill));
         (1..3).for_each(|number| sim.world().start(node(0, number)));
         sim.sleep(SOON).await;
@@ -166,6 +164,24 @@ fn a_write_at_a_restored_site_has_no_conflict_with_what_that_site_had_shown() {
     });
 }
 
+#[test]
+fn a_conflict_is_listed_though_other_lanes_have_overtaken_its_first_side() {
+    case(&[LONG; 2], async |sim| {
+        let unshipped = stop_shipping(sim, |lane| lane.author() == HOME);
+        publish(sim, HOME, "f", "earlier").await;
+        publish(sim, node(0, 1), "g", "overtakes it").await;
+        let client = open(sim, ABROAD).await;
+        sees(sim, &client, "g", "overtakes it").await;
+        sim.sleep(ms(500)).await;
+        client.put("f", "later").await.unwrap();
+        client.put("g", "has seen it").await.unwrap();
+        sim.world().heal([unshipped]);
+        sim.settle().await;
+        let conflicts = open(sim, HOME).await.session.latest().conflicts().await.unwrap();
+        assert_eq!(Vec::from_iter(conflicts.iter().map(|it| it.path.as_bytes())), [b"f"]);
+    });
+}
+
 /// With two nodes down, the site takes the session's write though it lacks the one before.
 #[test]
 fn a_session_that_outlives_a_restore_has_no_conflict_with_what_it_had_read() {
@@ -208,7 +224,7 @@ fn history_gives_way_after_a_restart_while_another_site_is_silent() {
     for restarts in [false, true] {
         unsettled_case(&[Shape { history: ms(3_600_000), ..BRIEF }; 3], async move |sim| {
             let client = open(sim, HOME).await;
-            freeing::put_all(&client, &["f"]).await;
+            client.put("f", noise(0, 200 << 10)).await.unwrap();
             client.write("f", Effect::Delete).await.unwrap();
             sim.sleep(AGES).await;
             sim.world().isolate(SiteId(2));

@@ -1,5 +1,6 @@
 //! Reads what earlier releases have stored.
 
+pub mod cut;
 pub mod earlier;
 pub mod pledge;
 pub mod policy;

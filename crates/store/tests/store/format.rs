@@ -225,7 +225,7 @@ fn record_the_sample() {
     let dir = tempdir().unwrap();
     let mut rig = Rig::open(dir.path(), options(200));
     rig.write(&batches());
-    rig.send(Job::SaveCut { id: 1, cut: Arc::new(cut(2, 40)) });
+    rig.send(Job::SaveCut { id: 1, cut: Arc::new(cut(2, 40)), seen: Default::default() });
     rig.send(Job::SaveTopology(Arc::new(topology())));
     drop(rig);
     _ = fs::remove_dir_all(SAMPLE);

@@ -102,7 +102,7 @@ fn a_register_is_saved_once_its_sync_finds_room() {
     let mut rig = Rig::open(dir.path(), options(1 << 20));
     fail_syncs(dir.path(), libc::EDQUOT, 5);
     let cut = Cut { time: 7, ..Cut::default() };
-    rig.send(Job::SaveCut { id: 1, cut: Arc::new(cut.clone()) });
+    rig.send(Job::SaveCut { id: 1, cut: Arc::new(cut.clone()), seen: Default::default() });
     rig.wait(|outcome| matches!(outcome, Outcome::CutSaved { id: 1 }).then_some(()));
     assert_eq!(failure_of(&dir.path().canonicalize().unwrap()), None, "it was reported before a good sync");
     drop(rig);

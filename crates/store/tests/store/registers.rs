@@ -17,7 +17,7 @@ pub fn cut(lanes: u64, upto: u64) -> Cut {
 fn save(dir: &Path, cuts: &[Cut]) {
     let mut rig = Rig::open(dir, Options::default());
     for (id, cut) in (1..).zip(cuts) {
-        rig.send(Job::SaveCut { id, cut: Arc::new(cut.clone()) });
+        rig.send(Job::SaveCut { id, cut: Arc::new(cut.clone()), seen: Default::default() });
     }
     rig.wait(|outcome| matches!(*outcome, Outcome::CutSaved { id } if id == cuts.len() as u64).then_some(()));
 }
@@ -47,7 +47,7 @@ fn a_large_cut_is_saved_as_a_patch_that_a_torn_save_cannot_spoil() {
     };
     let mut rig = Rig::open(dir.path(), Options::default());
     let slots = [1, 2, 3, 4, 5].map(|id| {
-        rig.send(Job::SaveCut { id, cut: Arc::new(moved(id * 1000)) });
+        rig.send(Job::SaveCut { id, cut: Arc::new(moved(id * 1000)), seen: Default::default() });
         rig.wait(|outcome| matches!(outcome, Outcome::CutSaved { .. }).then_some(()));
         fs::read(&path).unwrap()
     });

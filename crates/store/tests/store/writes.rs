@@ -89,7 +89,7 @@ fn the_space_limit_refuses_new_bytes_only() {
     let mut rig = Rig::open(dir.path(), limited(10));
     assert_eq!(rig.held(), spans(&batches[..2]));
     rig.write(&batches[..2]);
-    rig.send(Job::SaveCut { id: 7, cut: Arc::default() });
+    rig.send(Job::SaveCut { id: 7, cut: Arc::default(), seen: Default::default() });
     rig.wait(|outcome| matches!(outcome, Outcome::CutSaved { id: 7 }).then_some(()));
     drop(rig);
     Rig::open(dir.path(), limited(limit * 2)).write(&batches);
@@ -105,7 +105,7 @@ fn a_failed_write_takes_the_disk_out_of_service_until_its_marker_is_deleted() {
     rig.send(Job::Write { batches: vec![Batch::finish(other, 0, vec![0; HEADER], &BatchIndex::default())] });
     rig.wait(|outcome| matches!(outcome, Outcome::Broken(_)).then_some(()));
     rig.send(Job::Write { batches: batches.clone() });
-    rig.send(Job::SaveCut { id: 1, cut: Arc::default() });
+    rig.send(Job::SaveCut { id: 1, cut: Arc::default(), seen: Default::default() });
     assert!(rig.close().iter().all(|outcome| matches!(outcome, Outcome::Space { .. })));
 
     let refusal = Rig::try_open(dir.path(), &owner(), Options::default()).err().unwrap();

@@ -328,7 +328,9 @@ impl Reading {
             let fitted = paths.len() - self.awaited;
             return Some(Step::Done(Ok(Value::AskFewer(fitted.clamp(1, paths.len() / 2) as u32))));
         }
-        if answer.found == Found::Expired {
+        if let Found::Doubtful(doubt) = &answer.found {
+            return Some(Step::Done(Err(Error::Invalid(doubt.to_string()))));
+        } else if answer.found == Found::Expired {
             return Some(Step::Done(Err(Error::Expired(
                 "this site's history no longer has that state".into(),
             ))));

@@ -305,6 +305,7 @@ fn bear_witness(cx: &mut Context, author: &mut Author, of: &Log, time: Time, sho
         is_limited: false,
         mid_change: false,
         eager: false,
+        unshown: Deps::default(),
         ..*of
     };
     let op = Op { time, deps: shown, ..Op::default() };
