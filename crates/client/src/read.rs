@@ -11,7 +11,7 @@ use plait_model::query::{Detail, File, Stat};
 use plait_model::{CutName, Deps, Path, Position, View, limits};
 use plait_protocol::Error;
 use plait_protocol::session::Lease;
-use plait_protocol::wire::client::{At, Content, Read, Response, Value};
+use plait_protocol::wire::client::{At, Call, Content, Read, Response, Value};
 
 use crate::early::read_call;
 use crate::port::{Calling, Machine, unexpected};
@@ -458,6 +458,14 @@ impl Session {
         self.await_published(deps, "the cut", timeout).await?;
         let mut reader = Reader::pinned(self, view);
         self.port().act(Machine::renew_leases_now);
+        if let Some(abridged) = reader.view().filter(|it| it.cut.retired != 0) {
+            // Credentials that only read get it back whole, since the floor does not wait for them.
+            let again = self.call(Call::Read { at: At::Pinned(abridged.clone()), read: Read::View }).await?;
+            if let Some(whole) = again.view.filter(|it| it.cut.retired == 0) {
+                reader = Reader::pinned(self, whole);
+                self.port().act(Machine::renew_leases_now);
+            }
+        }
         reader.request(Read::Nothing).await.map(|_| reader)
     }
 

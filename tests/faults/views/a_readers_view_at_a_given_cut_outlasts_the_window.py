@@ -1,4 +1,3 @@
-# xfail
 """A job whose credentials may only read opens a view at a cut that `plait cut` has just given. It keeps the
 view open for longer than the window, while another container is written. The view must stay readable. In
 the control the job's credentials may write too."""

@@ -1,4 +1,3 @@
-# xfail sometimes
 """A job whose credentials may only read keeps a view open for longer than the window, and its file is replaced.
 Two of the site's five nodes then die for longer than a lease lasts, and start again one after the other. The
 job keeps running beside a majority, so its view must stay readable. In the control its credentials may write

@@ -25,18 +25,22 @@ pub struct HistoryLimiter {
     /// What the disks have asked for since.
     room: Reach,
     /// Each counts for a lease's term, in which its session can move to another node.
-    leased: VecDeque<(Now, Leased)>,
+    leased: VecDeque<(Duration, Leased)>,
+    /// Their clock, which stands still while no survey could renew them, and when it was last read.
+    surveyed: (Duration, Now),
 }
 
 impl HistoryLimiter {
     pub fn new(cx: &Context) -> Self {
         let (pledge, revised) = (&cx.floor().pledge, cx.floor().revised.unwrap_or(cx.now()));
+        let listed = |node| cx.directory().listings().get(&node)?.node_report.history;
         Self {
             last: (pledge.history.clone(), pledge.retained.floor.clone(), revised),
             stored: pledge.lengths.clone(),
-            nodes: BTreeMap::new(),
+            nodes: cx.members().filter_map(|node| Some((node, (listed(node)?, 0)))).collect(),
             room: Reach::default(),
-            leased: [(cx.now(), pledge.history.leased.clone())].into(),
+            leased: [(Duration::ZERO, pledge.history.leased.clone())].into(),
+            surveyed: (Duration::ZERO, cx.now()),
         }
     }
 
@@ -50,8 +54,10 @@ impl HistoryLimiter {
         self.room.join(&reach);
         // A disk that is full now says nothing of what is written later.
         self.room.limit(cx.cuts().known.time);
-        while self.leased.pop_front_if(|(at, _)| cx.now() > *at + cx.floor().lease_term()).is_some() {}
-        self.leased.extend(Some((cx.now(), leased)).filter(|(_, leased)| !leased.0.is_empty()));
+        let now = self.surveyed.0 + (cx.now() - self.surveyed.1).min(cx.survey_period() * 2);
+        self.surveyed = (now, cx.now());
+        while self.leased.pop_front_if(|(at, _)| now > *at + cx.floor().lease_term()).is_some() {}
+        self.leased.extend(Some((now, leased)).filter(|(_, leased)| !leased.0.is_empty()));
     }
 
     fn length_at(&self, node: NodeId) -> Option<Duration> {
