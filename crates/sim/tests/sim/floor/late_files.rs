@@ -1,6 +1,7 @@
 //! What a late file has, and how long its bytes stay.
 
 use plait_client::Stat;
+use plait_model::history::times::stamp_after;
 
 use super::*;
 
@@ -20,6 +21,21 @@ async fn late_file(client: &Client) -> Stat {
     files.into_iter().find(|file| file.path.as_bytes().starts_with(b"f.late")).expect("there is a late file")
 }
 
+/// Two at different nodes that go on from their cut's time by the same step.
+async fn sessions_with_one_stamp(sim: &Sim) -> (Client, Client) {
+    let mut opened = std::collections::BTreeMap::new();
+    loop {
+        for number in [0, 1] {
+            let client = open(sim, node(1, number)).await;
+            let stamp = stamp_after(client.session.highest_key().time, client.session.id());
+            if let Some(other) = opened.remove(&(1 - number, stamp)) {
+                return (client, other);
+            }
+            opened.insert((number, stamp), client);
+        }
+    }
+}
+
 #[test]
 fn two_renames_with_one_stamp_leave_a_missed_append_once() {
     case(&[THREE, THREE], async |sim| {
@@ -33,7 +49,7 @@ fn two_renames_with_one_stamp_leave_a_missed_append_once() {
         sim.sleep(SOON).await;
         assert!(sim.vouch(FAR.site).await);
         sim.sleep(SOON).await;
-        let (one, other) = (open(sim, FAR).await, open(sim, node(1, 1)).await);
+        let (one, other) = sessions_with_one_stamp(sim).await;
         assert_eq!(join(one.rename("f", "g"), other.rename("f", "h")).await, (Ok(()), Ok(())));
         let stamp = async |client: &Client, path| {
             client.session.latest().stat(path).await.unwrap().last.unwrap().time
