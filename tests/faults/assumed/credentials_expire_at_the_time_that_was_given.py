@@ -1,4 +1,3 @@
-# xfail
 """A script issues credentials that are to last 8 s. It gives the end as Python's `isoformat()` or `date --rfc-3339=ns` write it
 in Tokyo: with a fraction of a second, and +09:00. The command must refuse that time, or the credentials must end then.
 The control gives the same moment in UTC."""

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use plait_model::access::{Right, Terms};
-use plait_model::history::times::parse_duration;
+use plait_model::history::times::{self, parse_duration};
 use plait_model::{Container, Time};
 use plait_net::deploy::{self, Deployment};
 
@@ -34,7 +34,7 @@ pub struct Credential {
     /// Allow administrative commands, and every container
     #[arg(long, conflicts_with_all = ["read", "write"])]
     admin: bool,
-    /// When they stop working: a time from now such as 90d, or one in UTC such as 2030-06-30T12:00:00
+    /// When they stop working: a time from now such as 90d, or one such as 2030-06-30T12:00:00, in UTC unless it has a zone
     #[arg(long, value_name = "WHEN", value_parser = parse_expiry)]
     expires: Option<Time>,
     /// Where to write it [default: DIR/SITE.NAME.toml]
@@ -45,9 +45,11 @@ pub struct Credential {
 fn parse_expiry(text: &str) -> Result<Time, String> {
     let now = SystemTime::now();
     let from_now = parse_duration(text).ok().and_then(|wait| now.checked_add(wait));
-    let date = |time: &str| humantime::parse_rfc3339_weak(&format!("{text}{time}")).ok();
-    let when = from_now.or_else(|| date("")).or_else(|| date("T00:00:00"));
-    let when = when.ok_or("give a time from now such as 90d, or a date such as 2030-06-30T12:00:00")?;
+    let date = ["", "Z", "T00:00:00Z"].iter().find_map(|rest| times::parse(&format!("{text}{rest}"), 0).ok());
+    let when = from_now.or(date.map(|date| UNIX_EPOCH + Duration::from_nanos(date)));
+    let when = when.ok_or(
+        "give a time from now such as 90d, or a date such as 2030-06-30T12:00:00, up to the year 2261",
+    )?;
     let since_epoch =
         when.duration_since(UNIX_EPOCH).ok().filter(|_| when > now).ok_or("that time has passed")?;
     Ok(i64::try_from(since_epoch.as_nanos()).map_err(|_| "the latest year is 2261")? as Time)

@@ -59,6 +59,8 @@ pub fn parse(text: &str, now: Time) -> Result<Time, String> {
 
 fn parse_rfc3339(text: &str) -> Option<Time> {
     let utc = |local: &str| {
+        // `humantime` passes over a zone that follows a fraction.
+        let local = Some(local).filter(|local| !local.contains(['+', 'Z']))?;
         let time = humantime::parse_rfc3339(&format!("{}Z", local.replacen(' ', "T", 1))).ok()?;
         Time::try_from(time.duration_since(UNIX_EPOCH).ok()?.as_nanos()).ok()
     };
@@ -98,6 +100,7 @@ mod tests {
             "1970-01-01",
             "1970-01-01T07:00:00",
             "1970-01-01T07:00:00+25:00",
+            "1970-01-01T07:00:00.5+0100Z",
             "9999-01-01T00:00:00Z",
             "ééééé",
         ] {
