@@ -31,6 +31,7 @@ pub mod origin;
 pub mod page;
 pub mod patched;
 pub mod path;
+mod pattern;
 pub mod query;
 pub mod ranges;
 pub mod retained;

@@ -1,11 +1,10 @@
 //! Searches and sums over a container's files. Each shard goes through its own, a page at a time.
 
-use glob::Pattern;
 use serde::{Deserialize, Serialize};
 
 use crate::access::Usage;
 use crate::query::Stat;
-use crate::{LaneId, LogId, Path, limits};
+use crate::{LaneId, LogId, Path, limits, pattern};
 
 /// A file passes if it meets all that is given.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +33,7 @@ impl Filter {
         if self.meta.iter().map(|(key, value)| 1 + key.len() + value.len()).sum::<usize>() > limits::META {
             return Err(format!("a search may name {} bytes of metadata", limits::META));
         }
-        let pattern =
-            self.name.as_deref().map(Pattern::new).transpose().map_err(|error| error.to_string())?;
+        let pattern = self.name.as_deref().map(pattern::compile).transpose()?;
         Ok(move |Stat { path, size, mtime, meta, .. }: &Stat| {
             let name = || path.as_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default();
             self.larger.is_none_or(|least| *size > least)

@@ -1,4 +1,3 @@
-# xfail
 """A user clears out all but the samples that start with `k`, by the manual's pipe of `plait find` into `plait rm`.
 She writes the pattern as find(1) and bash take it: `[^k]*`. Plait must match the same files, or refuse the pattern.
 The control writes `[!k]*`."""
