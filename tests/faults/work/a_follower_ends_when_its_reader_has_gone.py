@@ -1,4 +1,3 @@
-# xfail
 """`plait tail -f FILE | grep -m1 DONE` must end once grep has, as it does with `tail -f` on a local disk.
 
 The control writes once more afterwards, so that the commands have something to print.

@@ -1,12 +1,14 @@
 //! `plait tail`, `watch` and `wait`.
 
-use std::io::{Write, stderr, stdout};
+use std::io::{self, Write, stderr, stdout};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use plait_client::{Error, Event, Followed, Last, Options, Reader, Session, Stat, Token, Views};
 use plait_model::topology::ZoneId;
 use plait_net::config::ClientConfig;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 use super::read::{find, print};
 use crate::remote::{self, ANY_CONTAINER, Opening, Remote, parse_time};
@@ -59,6 +61,15 @@ pub enum Command {
 
 impl Command {
     pub async fn run(self, config: &ClientConfig) -> Result<()> {
+        let waits_to_print = matches!(self, Self::Tail { follow: true, .. } | Self::Watch { .. });
+        tokio::select! {
+            biased;
+            outcome = self.carry_out(config) => outcome,
+            Ok(()) = reader_has_gone(), if waits_to_print => Err(io::Error::from(io::ErrorKind::BrokenPipe).into()),
+        }
+    }
+
+    async fn carry_out(self, config: &ClientConfig) -> Result<()> {
         match self {
             Self::Tail { remote, follow: false, lines, opening, .. } => {
                 let path = remote.file()?;
@@ -115,6 +126,13 @@ impl Command {
         }
         Ok(())
     }
+}
+
+/// Waits until standard output is a pipe that nobody reads. It fails for a file, which cannot be waited on.
+async fn reader_has_gone() -> io::Result<()> {
+    // SAFETY: nothing closes or replaces standard output while a command runs.
+    let output = unsafe { AsyncFd::register_with_interest(stdout(), Interest::ERROR) }?;
+    output.ready(Interest::ERROR).await.map(drop)
 }
 
 fn describe(Event { path, stat }: &Event, json: bool) -> String {
