@@ -3,7 +3,6 @@
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
-from itertools import chain
 
 from . import _args, _native
 from ._args import Path
@@ -70,6 +69,4 @@ class Searching(ABC):
             None if user is None else _args.text("user", user),
         )
         self._check_known()
-        return chain.from_iterable(
-            iter(_native.Search(self._reader(), _args.path(path), conditions).next_page, None)
-        )
+        return _native.Search.matches(self._reader(), _args.path(path), conditions)

@@ -14,7 +14,7 @@ use plait_protocol::wire::client::{Read, Value};
 use crate::port::unexpected;
 use crate::{Reader, Result, Session};
 
-/// Pages of files, in no order, each with what was looked at for it.
+/// Pages of files, in no order, each with what was looked at for it. After an error it asks for that page again.
 pub type Matches = BoxStream<'static, Result<(Vec<Stat>, Usage)>>;
 
 /// What lies in each folder and below it, by its path. Directories do not count as files.
@@ -33,18 +33,42 @@ impl Reader {
         }
     }
 
-    async fn search_pages(&self, dir: &Path, goal: Goal) -> Result<BoxStream<'static, Result<Searched>>> {
+    /// With a `user`, only the matches that she was the last to change.
+    async fn search_page(
+        &self,
+        shard: ShardId,
+        search: Box<Search>,
+        user: Option<&String>,
+    ) -> Result<Searched> {
+        let Value::Searched(mut page) = self.ask(Read::Search(shard, search)).await? else {
+            return Err(Error::Unavailable("the index was split anew during the search".into()));
+        };
+        if user.is_some() {
+            let logs: Vec<_> = page.matches.iter().filter_map(|(_, log)| *log).collect();
+            let users = self.authors(logs.into_iter()).await?;
+            page.matches.retain(|(_, log)| log.and_then(|log| users[&log].as_ref()) == user);
+        }
+        Ok(*page)
+    }
+
+    async fn search_pages(
+        &self,
+        dir: &Path,
+        goal: Goal,
+        user: Option<String>,
+    ) -> Result<BoxStream<'static, Result<Searched>>> {
         let first = Box::new(Search { dir: dir.clone(), after: None, goal });
         let ask = Read::Search(ShardId { of: 0, number: 0 }, first.clone());
         let Value::Shards(shards) = self.ask(ask).await? else { return Err(unexpected()) };
         let pages = |shard| {
-            stream::try_unfold(Some((self.clone(), first.clone())), move |next| async move {
-                let Some((view, mut search)) = next else { return Ok(None) };
-                let Value::Searched(page) = view.ask(Read::Search(shard, search.clone())).await? else {
-                    return Err(Error::Unavailable("the index was split anew during the search".into()));
-                };
-                search.after.clone_from(&page.until);
-                Ok(Some((*page, search.after.is_some().then_some((view, search)))))
+            stream::unfold(Some((self.clone(), first.clone(), user.clone())), move |next| async move {
+                let (view, mut search, user) = next?;
+                let page = view.search_page(shard, search.clone(), user.as_ref()).await;
+                if let Ok(page) = &page {
+                    search.after.clone_from(&page.until);
+                }
+                let goes_on = page.is_err() || search.after.is_some();
+                Some((page, goes_on.then_some((view, search, user))))
             })
             .boxed()
         };
@@ -57,7 +81,7 @@ impl Reader {
             return Ok([(top.path.clone(), Usage { bytes: top.size, files: 1 })].into());
         }
         let mut sums = Sums::from([(top.path.clone(), Usage::default())]);
-        let mut pages = self.fixed().await?.search_pages(&top.path, Goal::Sums { depth }).await?;
+        let mut pages = self.fixed().await?.search_pages(&top.path, Goal::Sums { depth }, None).await?;
         while let Some(page) = pages.try_next().await? {
             report(page.looked_at);
             for (folder, usage) in page.sums {
@@ -81,17 +105,11 @@ impl Reader {
             let found = Vec::from_iter((is_users && passes).then_some(top));
             return Ok(stream::iter([Ok((found, Usage::default()))]).boxed());
         }
-        let pages = view.search_pages(&top.path, Goal::Matches { filter, with_logs: user.is_some() }).await?;
-        let of_user = move |Searched { mut matches, looked_at, .. }| {
-            let (view, user) = (view.clone(), user.clone());
-            async move {
-                let logs: Vec<_> = matches.iter().filter_map(|(_, log)| *log).collect();
-                let users = view.authors(logs.into_iter()).await?;
-                matches.retain(|(_, log)| log.and_then(|log| users[&log].as_ref()) == user.as_ref());
-                Ok((matches.into_iter().map(|(stat, _)| stat).collect(), looked_at))
-            }
-        };
-        Ok(pages.and_then(of_user).boxed())
+        let pages =
+            view.search_pages(&top.path, Goal::Matches { filter, with_logs: user.is_some() }, user).await?;
+        Ok(pages
+            .map_ok(|page| (page.matches.into_iter().map(|(stat, _)| stat).collect(), page.looked_at))
+            .boxed())
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use plait_client::{Bytes, Download, Event, Follow, Followed, Listing, Result, Stat, Watch};
+use plait_client::{Bytes, Download, Event, Follow, Followed, Listing, Matches, Result, Stat, Watch};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
@@ -15,6 +15,7 @@ use crate::records;
 /// Those with a duration end when nothing has changed for so long.
 pub enum Source {
     Listing(Listing),
+    Matches(Matches),
     Watch(Watch, Duration),
     Follow(Box<Follow>, Duration),
     /// After an error it only repeats that error, so that a retry cannot skip bytes.
@@ -34,6 +35,12 @@ impl Source {
     async fn fetch(&mut self) -> Result<Vec<Item>> {
         Ok(match self {
             Self::Listing(listing) => listing.next_page().await?.into_iter().map(Item::Stat).collect(),
+            Self::Matches(matches) => loop {
+                match matches.try_next().await? {
+                    Some((files, _)) if files.is_empty() => {}
+                    page => break page.into_iter().flat_map(|(files, _)| files).map(Item::Stat).collect(),
+                }
+            },
             Self::Watch(watch, quiet) => {
                 watch.next_batch(Some(*quiet)).await?.into_iter().map(Item::Event).collect()
             }

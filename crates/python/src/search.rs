@@ -1,19 +1,17 @@
 //! Finding files, adding up their sizes, and listing containers.
 
-use futures::TryStreamExt;
-use plait_client::{Last, Matches};
+use plait_client::Last;
 use plait_model::search::Filter;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use tokio::sync::Mutex;
 
-use crate::blocking::{Owned, block};
+use crate::blocking::block;
 use crate::history::When;
+use crate::items::{Items, Source};
 use crate::reader::Reader;
-use crate::records::{self, Record};
 
 #[pyclass(frozen, module = "plait._native")]
-pub struct Search(Owned<Mutex<Matches>>);
+pub struct Search;
 
 /// The name, the bounds on the size and on the mtime, the metadata and the user.
 #[derive(FromPyObject)]
@@ -27,8 +25,8 @@ pub struct Conditions(
 
 #[pymethods]
 impl Search {
-    #[new]
-    fn begin(py: Python<'_>, reader: &Reader, path: &[u8], conditions: Conditions) -> PyResult<Self> {
+    #[staticmethod]
+    fn matches(py: Python<'_>, reader: &Reader, path: &[u8], conditions: Conditions) -> PyResult<Items> {
         let (reader, Conditions(name, [larger, smaller], times, meta, user)) =
             (reader.inner(py)?, conditions);
         let [newer, older] =
@@ -38,14 +36,7 @@ impl Search {
             let view = reader.fixed().await?;
             view.search(view.find(path, Last::Keep).await?, filter, user).await
         });
-        Ok(Self(Owned::new(matches?.into())))
-    }
-
-    /// `None` at the end.
-    fn next_page<'py>(&self, py: Python<'py>) -> PyResult<Option<Vec<Record<'py>>>> {
-        let matches = self.0.get(py)?;
-        let page = block(py, async { matches.lock().await.try_next().await })?;
-        page.map(|(files, _)| files.into_iter().map(|file| records::stat(py, file)).collect()).transpose()
+        Ok(Items::new(Source::Matches(matches?)))
     }
 
     /// Each folder's path, files and bytes. The top is first.

@@ -1,13 +1,13 @@
 # After one `UnavailableError`, Python's `find` ended as if it had given every file
 
-**Found by.** an independent test of the clients.
+**Found by.** An independent test of the clients.
 
-**How it showed.** Each iterator reads one cut, and `UnavailableError` leaves the session usable. The site paused for longer than the session's time-out, and a loop over `session.find("d")` caught the error and went on.
-The iterator then ended with no error, after 8,192 of 60,000 files. That showed in 3 of 3 runs. The same loop over `list` gave all files in 2 of 2.
+**How it showed.** The site paused for longer than the session's time-out, and a loop over `session.find("d")` caught the error and went on. The iterator then ended with no error, after 8,192 of 60,000 files.
 
-**Cause.** `find` in python/plait/_search.py returns an `itertools.chain`, which drops its source for good at the first exception. By reading, Ctrl-C does the same, and a shard's stream in `search_pages`
-(crates/client/src/search.rs) also ends at its first error while the others go on. The other iterators carry on, or repeat the error.
+**Cause.** `find` returned an `itertools.chain`, which drops its source at the first exception. Below it, a shard's stream ended at its first error, and a page was dropped if the look at its users failed.
 
-**Fix.** Open. Not tried. After any exception, call `find` again.
+**Fix.** `find` returns the native iterator that `list` uses. A shard's stream moves on only once a page is complete, and otherwise asks for it again. The other iterators already carried on or repeated their error.
+
+**Cost.** None.
 
 **Test.** The case of this name.

@@ -1,4 +1,3 @@
-# xfail
 """An iterator of `find` that has raised must not then end as if it had given every file.
 
 The site pauses for longer than the session's time-out, and the loop tries again. The control does that with `list`.
