@@ -29,7 +29,8 @@ const BEHIND_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Followed {
-    /// The file was replaced or removed after some of it had been given. What follows is from its start.
+    /// The file was replaced or removed after some of it had been given. What follows is from its start, less the
+    /// appends that were given already and have stayed at the path.
     Restart,
     Data(Bytes),
 }
@@ -40,6 +41,10 @@ struct Remainder {
     since: Reached,
     until: Seen,
     from: GrowthCursor,
+    /// Where to go on in the present file, if that has appends which were given already.
+    then: Option<GrowthCursor>,
+    /// Keeps that file.
+    _present: Option<Reader>,
     /// At the published part of `since`, unless that has expired. They then last until the file's end is as old.
     lease: Option<Result<Reader>>,
 }
@@ -47,7 +52,12 @@ struct Remainder {
 impl Remainder {
     fn new(path: Path, since: Reached, until: Seen, starts_over: bool) -> Box<Self> {
         let from = GrowthCursor { has_ended: true, starts_over, ..GrowthCursor::default() };
-        Box::new(Self { path, since, until, from, lease: None })
+        Box::new(Self { path, since, until, from, then: None, _present: None, lease: None })
+    }
+
+    fn on_to(mut self: Box<Self>, next: Option<GrowthCursor>) -> Option<Box<Self>> {
+        self.from = next.or_else(|| self.then.take())?;
+        Some(self)
     }
 }
 
@@ -95,12 +105,23 @@ impl Follow {
         if self.ahead.0.is_empty() {
             let item = self.read(Some(self.session.quiet_until(quiet))).await?;
             self.ahead.0.extend(item.map(Ok));
-            if self.was_replaced || self.turns.is_some() {
+            if self.is_between_files() {
                 self.read_ahead().await;
             }
             self.behind_at = self.session.quiet_until(Some(BEHIND_AFTER));
         }
         self.ahead.take(self.session.port().now() >= self.behind_at)
+    }
+
+    fn is_between_files(&self) -> bool {
+        self.was_replaced || self.remainder.is_some() || self.turns.is_some()
+    }
+
+    /// Whether the deadline has passed, and the links have been looked at since.
+    fn was_quiet_until(&self, deadline: Now) -> bool {
+        self.partway.is_none()
+            && self.session.port().now() >= deadline
+            && self.look_at >= deadline.saturating_add(LOOK_EVERY)
     }
 
     /// Reads on from a file that has ended until the leases are gone, since the caller may be slow to come back.
@@ -145,14 +166,14 @@ impl Follow {
                 (None, _) if self.take_turn()? => continue,
                 (None, None) => return Ok(None),
                 (None, Some(deadline)) => match self.step(deadline).await? {
-                    data if data.is_empty() && (self.was_replaced || self.turns.is_some()) => continue,
+                    data if data.is_empty() && self.is_between_files() => continue,
                     data => data,
                 },
             };
             if !data.is_empty() {
                 self.has_given = true;
                 return Ok(Some(Item::Data(data)));
-            } else if self.partway.is_none() && deadline.is_some_and(|it| self.session.port().now() >= it) {
+            } else if deadline.is_some_and(|deadline| self.was_quiet_until(deadline)) {
                 return Ok(None);
             }
         }
@@ -166,12 +187,14 @@ impl Follow {
         let read = |since, wait| Read::Growth { path: self.path.clone(), since, from, wait };
         let calling = self.session.step(self.since.as_ref(), pinned, deadline.min(self.look_at), read);
         let (value, seen) = finish(calling).await?;
-        let (data, next, is_replaced) = match value {
-            Value::Grew { data, next } => (data, next, false),
-            Value::Replaced => (Bytes::new(), None, true),
+        let (data, next, is_replaced, then) = match value {
+            Value::Grew { data, next: Some(then) } if then.starts_over => (data, None, true, Some(then)),
+            Value::Grew { data, next } => (data, next, false, None),
+            Value::Replaced => (Bytes::new(), None, true, None),
             _ => return Err(unexpected()),
         };
-        if is_replaced || next.is_none() && self.session.port().now() >= self.look_at {
+        let look_at = if self.look_at == Now::MAX { Now::MAX } else { deadline.min(self.look_at) };
+        if is_replaced || next.is_none() && self.session.port().now() >= look_at {
             let reader = Reader::pinned_early(&self.session, seen.0.clone(), seen.1.clone());
             // A link that has just been looked at may be the session's own, and not yet published.
             if !is_replaced || self.since.is_some() || self.look_at == Now::MAX {
@@ -184,7 +207,12 @@ impl Follow {
                     .map(|since| Remainder::new(self.path.clone(), since, seen.clone(), false));
                 // If the name has been a link meanwhile, its present file comes last.
                 let is_later = self.turns.is_some() && self.name.as_ref() == Some(&self.path);
-                (self.replay, self.was_replaced) = ((!is_later).then_some((reader, 0)), true);
+                match &mut self.remainder {
+                    Some(rest) if then.is_some() && !is_later => {
+                        (rest.then, rest._present) = (then, Some(reader))
+                    }
+                    _ => (self.replay, self.was_replaced) = ((!is_later).then_some((reader, 0)), true),
+                }
             }
         }
         self.advance(seen, next);
@@ -280,7 +308,7 @@ impl Follow {
             Ok((Value::Grew { data, next }, _)) => (data, next),
             Ok(_) => return Err(unexpected()),
             Err(error @ (Error::Expired(_) | Error::Lost(_))) => {
-                self.remainder = None;
+                self.remainder = self.remainder.take().and_then(|rest| rest.on_to(None));
                 if let (Some(turns), Error::Expired(_)) = (&mut self.turns, &error) {
                     turns.since = None;
                 }
@@ -288,8 +316,7 @@ impl Follow {
             }
             Err(error) => return Err(error),
         };
-        self.remainder =
-            self.remainder.take().zip(next).map(|(rest, from)| Box::new(Remainder { from, ..*rest }));
+        self.remainder = self.remainder.take().and_then(|rest| rest.on_to(next));
         Ok(data)
     }
 

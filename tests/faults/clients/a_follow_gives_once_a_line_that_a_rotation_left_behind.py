@@ -1,4 +1,3 @@
-# xfail
 """A follower gives each append exactly once. One site rotates a shared log while the other appends to it, so the rename leaves
 the newest lines at the old path. `tail -f` at the appender's site must print each line once. There is no fault. In the control
 the appender's site rotates the log."""

@@ -1,4 +1,3 @@
-# xfail
 """A follower ends after `timeout` quiet seconds, and starts over when its link moves. Here the link moves and is published
 well within the time-out, so the follower must give the new log before it ends. The control has a time-out of 3 s."""
 

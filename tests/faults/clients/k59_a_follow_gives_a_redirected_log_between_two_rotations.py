@@ -1,4 +1,3 @@
-# xfail
 """Three jobs in a mount each run `job > log`, and the log is renamed after each. A follower is busy during the second job, for
 far less than the retention window. It must still give that job's lines, or raise. The control's jobs use `>>`."""
 

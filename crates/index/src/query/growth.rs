@@ -1,5 +1,6 @@
 //! What a file gained between two cuts, for followers.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
 
 use plait_model::query::{FileEnd, Growth, GrowthCursor};
@@ -47,7 +48,54 @@ pub fn growth(
         return gains(now, before, name, &version, start, |_| true, decided_by);
     }
     decided_by.extend(&version.positions);
-    Ok(if replaced { Growth::Replaced } else { Growth::Grew { pieces: Vec::new(), next: None } })
+    let next = match before {
+        Some(before) if replaced && exists => start_without_repeats(now, before, name, &version)?,
+        _ => None,
+    };
+    Ok(if replaced && next.is_none() { Growth::Replaced } else { Growth::Grew { pieces: Vec::new(), next } })
+}
+
+/// Where the file begins, if it is made of appends that the follower was given and of new writes that extend it.
+/// What ends a log leaves such appends at the path if it had not seen them.
+fn start_without_repeats(
+    now: Reader,
+    before: Reader,
+    name: &[u8],
+    version: &Version,
+) -> Result<Option<GrowthCursor>> {
+    let earlier = before.version(name)?;
+    if earlier.state.inode.is_none() {
+        return Ok(None);
+    }
+    let (mut first, mut old, mut only_grew) = (None, BTreeSet::new(), true);
+    now.replay(name, version, Wanted::KeysFrom(OrderKey::default()), |record, edit, _| {
+        let Some(edit) = edit else { return Ok(Continue(())) };
+        if edit.size == 0 {
+            (first, old, only_grew) = (None, BTreeSet::new(), true);
+        } else if !edit.only_extends() || record.byte_mask.is_some() {
+            only_grew = false;
+        } else if edit.size > edit.was {
+            first.get_or_insert(record.key);
+            if record.is_in(&before.sight.view.cut) {
+                only_grew &= matches!(record.change, Change::Append { .. });
+                old.insert(record.key);
+            }
+        }
+        Ok(Continue(()))
+    })?;
+    let Some(&oldest) = old.first().filter(|_| only_grew) else { return Ok(None) };
+    // The earlier cut may have had an append, and yet not shown it.
+    before.replay(name, &earlier, Wanted::KeysFrom(oldest), |record, edit, _| {
+        if let Some(edit) = edit.filter(|_| record.key >= oldest) {
+            only_grew &= edit.only_extends();
+            if edit.size > edit.was {
+                old.remove(&record.key);
+            }
+        }
+        Ok(Continue(()))
+    })?;
+    let start = |key| GrowthCursor { key, starts_over: true, ..GrowthCursor::default() };
+    Ok(first.filter(|_| only_grew && old.is_empty()).map(start))
 }
 
 /// Whether a new delete or rename has taken new writes. The follower's own file may have outlasted it, or be missing
@@ -265,7 +313,8 @@ fn may_be_freed(
 }
 
 /// The start of the next run of new writes that only extended a file, and of which some [are gone](is_gone). Unless
-/// it carries on from the earlier cut, a run needs an append: a file that is only ever replaced leaves no backlog.
+/// it carries on from the earlier cut, a run needs an append, or a rename that ends its file: a file that is only ever
+/// replaced leaves no backlog.
 fn next_run(
     now: Reader,
     before: Reader,
@@ -308,9 +357,9 @@ fn first_run(
             Ok(Continue(()))
         })?;
     }
-    for &Span { lowest, highest, follows_an_end, has_append, is_version } in spans.iter().rev() {
+    for &Span { lowest, highest, follows_an_end, has_append, is_rotated, is_version } in spans.iter().rev() {
         let (mut starts_over, mut carries_on) = (follows_an_end, after.is_none() && !follows_an_end);
-        if !carries_on && !has_append {
+        if !carries_on && !has_append && !is_rotated {
             continue;
         }
         let (mut run, mut is_owed) = (None, false);
@@ -326,7 +375,7 @@ fn first_run(
                     matches!(&record.change, Change::Put { attrs, .. } if attrs.kind != Kind::File);
                 if edit.only_extends() && record.byte_mask.is_none() && !is_no_file {
                     run = Some((run.map_or(record.key, |(first, _)| first), record.key));
-                    is_owed |= (carries_on || matches!(record.change, Change::Append { .. }))
+                    is_owed |= (carries_on || is_rotated || matches!(record.change, Change::Append { .. }))
                         && edit.size > edit.was
                         && is_gone(record, version, shortened);
                 } else if is_owed {
@@ -359,6 +408,8 @@ struct Span {
     highest: OrderKey,
     follows_an_end: bool,
     has_append: bool,
+    /// A rename comes next.
+    is_rotated: bool,
     /// See [`FileEnd::is_version`].
     is_version: bool,
 }
@@ -372,7 +423,7 @@ fn spans(
     through: Option<OrderKey>,
 ) -> Result<Vec<Span>> {
     let (mut spans, mut open) = (Vec::new(), None);
-    let mut is_below_put = false;
+    let (mut is_below_put, mut is_below_rename) = (false, false);
     new_records(now, before, name, after, through, |record| {
         let (key, moves) = (record.key, matches!(record.change, Change::MovedAway(_)));
         if !moves {
@@ -381,11 +432,13 @@ fn spans(
                 highest: key,
                 follows_an_end: false,
                 has_append: false,
+                is_rotated: is_below_rename,
                 is_version: false,
             });
             span.lowest = key;
             span.has_append |= matches!(record.change, Change::Append { .. });
         }
+        is_below_rename = moves;
         match &record.change {
             Change::Put { pieces, .. } if !record.is_metadata_only => {
                 if let Some(span) = &mut open {

@@ -231,6 +231,14 @@ impl Asker<'_> {
         self.growth_from(name, Some(GrowthCursor { has_ended: true, ..Default::default() })).0.unwrap()
     }
 
+    /// The blocks that a follower gets of the present file when it starts over.
+    pub fn after_restart(&self, name: &str) -> Vec<u64> {
+        match self.ask(Query::Growth { path: path(name), from: None, prepared_floor: None }).found {
+            Found::Growth(Growth::Grew { next, .. }) => blocks(&self.growth_from(name, next).0.unwrap()),
+            _ => self.blocks(name).unwrap_or_default(),
+        }
+    }
+
     fn growth_from(&self, name: &str, mut from: Option<GrowthCursor>) -> (Option<Vec<Byte>>, Vec<Position>) {
         let (mut gained, mut positions) = (Vec::new(), Vec::new());
         loop {
@@ -238,6 +246,11 @@ impl Asker<'_> {
             positions.extend(answer.decided_by);
             match answer.found {
                 Found::Growth(Growth::Replaced) if from.is_none() => return (None, positions),
+                Found::Growth(Growth::Grew { next: Some(next), .. })
+                    if from.is_none() && next.starts_over =>
+                {
+                    return (None, positions);
+                }
                 Found::Growth(Growth::Grew { pieces, next }) => {
                     gained.extend(bytes(&pieces));
                     if next.is_none() {

@@ -265,8 +265,51 @@ fn a_follower_gets_the_appends_of_ended_files_though_its_own_file_stays() {
     }
 }
 
+/// The end lies among the appends, of which the follower has been given any number.
 #[test]
-fn a_follower_gets_a_file_in_between_only_if_it_had_an_append() {
+fn a_follower_does_not_get_again_the_appends_that_outlast_an_end() {
+    for history in 0..5 * 5 {
+        let (mut s, shown) = (Script::new(Replica::in_memory_tuned(rig::tiny())), history / 5);
+        s.write(1, 10, "f", append(10, 4));
+        let moved = Change::MovedAway(s.now().file("f", Detail::Layout).0.unwrap().moved);
+        let end = [moved, Change::Delete, Change::Rewrite, Change::Truncate { size: 0 }, put(25)]
+            [history % 5]
+            .clone();
+        let (early, late) = [20, 30, 40, 50].split_at(shown);
+        for &time in early {
+            s.write(1, time, "f", append(time, 4));
+        }
+        let (before, mut wanted) = (s.cut.clone(), late.to_vec());
+        for &time in late {
+            s.write(1, time, "f", append(time, 4));
+        }
+        wanted.extend((end == put(25)).then_some(25));
+        s.write(0, 25, "f", end);
+        let asker = s.since(&before);
+        assert_eq!(asker.growth("f").0, None);
+        let mut given = [blocks(&asker.last_gains("f")), asker.after_restart("f")].concat();
+        given.sort_unstable();
+        wanted.sort_unstable();
+        assert_eq!(given, wanted, "{history}");
+    }
+}
+
+#[test]
+fn a_follower_gets_a_file_in_between_that_a_rename_ended() {
+    let mut s = script();
+    s.write(0, 1, "f", put(1));
+    let before = s.cut.clone();
+    s.rename_away(0, 2, "f");
+    s.write(0, 3, "f", put(3));
+    let offset = s.now().file("f", Detail::Stat).0.unwrap().stat.size;
+    s.write(0, 4, "f", Change::WriteAt { offset, pieces: vec![data(4, 4)] });
+    s.rename_away(0, 5, "f");
+    s.write(0, 6, "f", put(6));
+    assert_eq!(blocks(&s.since(&before).last_gains("f")), [3, 4]);
+}
+
+#[test]
+fn a_follower_gets_a_replaced_file_in_between_only_if_it_had_an_append() {
     let mut s = script();
     s.write(0, 1, "f", put(1));
     let before = s.cut.clone();
