@@ -151,3 +151,16 @@ def test_a_file_that_is_opened_for_writing_follows_a_link_that_was_just_publishe
         with fs.open(f"{container}/link{number}", "wb") as file:
             file.write(b"new")
         assert fs.cat_file(f"{container}/target{number}") == b"new"
+
+
+def test_a_copy_is_dated_now_and_a_move_is_not(fs, container):
+    other = f"{container}-other"
+    for name in "ab":
+        fs.session(container).put(f"d/{name}", b"ACGT", mode=0o600, mtime_ns=5, meta={"k": "v"})
+    for top in container, other:
+        fs.copy(f"{container}/d/a", f"{top}/one")
+        fs.copy(f"{container}/d", f"{top}/tree", recursive=True)
+        for copy in fs.session(top).stat_many(["one", "tree/a", "tree/b"]):
+            assert (copy.size, copy.mode, copy.meta) == (4, 0o600, {"k": "v"}) and copy.mtime_ns > 5
+    fs.mv(f"{container}/d/a", f"{other}/moved")
+    assert fs.session(other).stat("moved").mtime_ns == 5

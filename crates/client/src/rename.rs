@@ -36,6 +36,8 @@ pub(crate) enum Relocation {
     Copy,
     /// A copy that is no more open to others than the record of this kind and mode, which it replaces.
     CopyOver(Kind, u16),
+    /// Either of those two, but with the present as its mtime.
+    NewCopy(Option<(Kind, u16)>),
     /// A copy that has the identity of its source.
     Link,
     Rename,
@@ -45,11 +47,12 @@ pub(crate) enum Relocation {
 
 impl Relocation {
     fn keeps_source(self) -> bool {
-        matches!(self, Self::Copy | Self::CopyOver(..) | Self::Link)
+        matches!(self, Self::Copy | Self::CopyOver(..) | Self::NewCopy(_) | Self::Link)
     }
 
     fn attrs_of(self, source: &Stat, to: &Path, links: &mut Links) -> Attrs {
         let mut attrs = source.attrs();
+        attrs.mtime.take_if(|_| matches!(self, Self::NewCopy(_)));
         if let Some(digests) = &source.digests {
             plait_model::digests::insert(&mut attrs.meta, digests);
         }
@@ -67,7 +70,7 @@ impl Relocation {
 
     /// The source's top, with the mode that it gets at the target.
     fn narrow(self, mut top: File) -> File {
-        if let Self::CopyOver(kind, old) = self
+        if let Self::CopyOver(kind, old) | Self::NewCopy(Some((kind, old))) = self
             && kind == top.stat.kind
         {
             top.stat.mode = mode::narrow(top.stat.mode, old);
@@ -239,7 +242,7 @@ async fn plan(
             plan.add(view, kind.narrow(file), to.clone(), kind).await?
         }
         // The source has no record to put in the place of the directory's own.
-        None if matches!(kind, Relocation::CopyOver(..))
+        None if matches!(kind, Relocation::CopyOver(..) | Relocation::NewCopy(Some(_)))
             && target.as_ref().is_some_and(|old| old.stat.is_dir()) => {}
         None if target.is_some() => plan.push(to.clone(), Change::Delete)?,
         None => {}

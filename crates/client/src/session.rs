@@ -219,7 +219,7 @@ impl Session {
     }
 
     /// Makes later views include the writes that failed for their callers, if those take effect after all.
-    pub(crate) async fn await_abandoned(&self) -> Result<()> {
+    pub async fn await_abandoned(&self) -> Result<()> {
         match self.port().inspect(|machine| machine.has_abandoned_writes(Waiter::is_closed)) {
             true => self.port().drain(self.0.timeout).await,
             false => Ok(()),

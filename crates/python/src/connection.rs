@@ -295,6 +295,11 @@ impl Connection {
         block(py, self.0.get(py)?.mv(src, dst))
     }
 
+    fn copy_as_new(&self, py: Python<'_>, src: &[u8], dst: &[u8]) -> PyResult<()> {
+        let session = self.0.get(py)?;
+        block(py, async { session.cp_as_new(session.source_of(src).await?, dst).await })
+    }
+
     fn copy(&self, py: Python<'_>, src: &[u8], dst: &[u8]) -> PyResult<()> {
         let session = self.0.get(py)?;
         block(py, async { session.cp(session.source_of(src).await?, dst).await })
@@ -353,6 +358,10 @@ impl Connection {
 
     fn refresh(&self, py: Python<'_>) -> PyResult<()> {
         block(py, self.0.get(py)?.refresh())
+    }
+
+    fn await_abandoned(&self, py: Python<'_>) -> PyResult<()> {
+        block(py, self.0.get(py)?.await_abandoned())
     }
 
     fn publish(&self, py: Python<'_>) -> PyResult<()> {

@@ -39,7 +39,7 @@ pub async fn save_all(session: &Session, entries: Vec<(Bytes, Attrs, Bytes)>) ->
     release_after(claim, put_all(session, puts.collect()).await.map(|()| true)).await
 }
 
-/// Copies what each source leads to, in any order. For a directory it only makes one. Whether it did.
+/// Copies what each source leads to, in any order, and dates the copies now. For a directory it only makes one. Whether it did.
 pub async fn copy_all(session: &Session, sources: &[&[u8]], targets: &[&[u8]]) -> Result<bool> {
     let found = unless_refused(session.latest().find_many(sources, Last::Follow).await)?;
     let Some(Ok(sources)) = found.map(Result::<Vec<_>>::from_iter) else { return Ok(false) };
@@ -60,7 +60,7 @@ async fn copy_to(session: &Session, sources: Vec<Stat>, places: Vec<Place>) -> R
     // What is still under way after a refusal must not be sent, and meet the next call.
     let session = session.in_order();
     let copies: Vec<_> =
-        files.into_iter().map(|(source, place)| session.cp(source.path, place.path)).collect();
+        files.into_iter().map(|(source, place)| session.cp_as_new(source.path, place.path)).collect();
     stream::iter(copies).buffer_unordered(AT_ONCE).try_collect().await.map(|()| true)
 }
 

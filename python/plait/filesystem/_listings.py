@@ -78,7 +78,7 @@ class Listings(Base):
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
 
     def ukey(self, path: str) -> str:
-        """fsspec's own goes by the size and the mtime, which copies and moves keep."""
+        """fsspec's own goes by the size and the mtime, which moves and some copies keep."""
         session, inner = self._locate(path)
         inner = re.sub("/+", "/", inner).removeprefix(
             "/"

@@ -39,6 +39,7 @@ class Moves(Writes):
         **options: Any,
     ) -> None:
         skips_missing = recursive if on_error is None else on_error != "raise"
+        path1 = self._after_failed_writes(path1)
         with self._as_one_call() as fs:
             sources, targets = pair_up(fs, path1, fs, path2, recursive, maxdepth)
             if len(sources) != len(targets):
@@ -53,6 +54,13 @@ class Moves(Writes):
                     except FileNotFoundError:
                         if not skips_missing or fs.exists(pair.other):
                             raise
+
+    def _after_failed_writes(self, names: Any) -> Any:
+        """Gives `names` back once patterns would find what the session's failed writes leave."""
+        names = names if is_one(names) else list(names)
+        for container in self._by_container([names] if is_one(names) else names):
+            self._sessions.on(container)._link.connection().await_abandoned()
+        return names
 
     def _copy_at_once(self, session: SharedSession, batch: list[Pair]) -> bool:
         containers, sources = zip(*(self._split(pair.other) for pair in batch), strict=True)
@@ -69,16 +77,17 @@ class Moves(Writes):
             return self.makedirs(path2, exist_ok=True)
         place = target._place(dst, "file")
         if source is target:
-            target.copy(stat.path, place.path)
+            target._link.connection().copy_as_new(_args.path(stat.path), _args.path(place.path))
         else:
             with source.view() as view:
-                target._copy_from(view, stat.path, place.path)
+                target._copy_file_from(view, stat.path, place.path)
         self._settle(target)
 
     def mv(
         self, path1: Any, path2: Any, recursive: bool = True, maxdepth: int | None = None, **_: Any
     ) -> None:
         """As `shutil.move`, for each source. All are checked first, and each is atomic within a container."""
+        path1 = self._after_failed_writes(path1)
         with self._as_one_call() as fs:
             ends = list(fs._ends(path1, path2))
             places = fs._places_of([name for end in ends for name in end[:2]])
@@ -176,6 +185,7 @@ class Moves(Writes):
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Like `Session.delete`, it takes a missing file for no error, and removes a link itself."""
+        path = self._after_failed_writes(path)
         check_depth(maxdepth)
         matches = {given: list(named(self, given)) for given in ([path] if is_one(path) else path)}
         self._remove([name for names in matches.values() for name in names], recursive, maxdepth)

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from .. import _args
 from .._reading import View
 from .._session import Session, load_config
+from .._streams import Writer
 from ..errors import ExpiredError, NoSnapshotError, NotFoundError
 
 
@@ -46,6 +47,16 @@ class SharedSession(Session):
     def _copy_from(self, view: View, source: str, target: str) -> None:
         """Copies a file or a tree from a view of another container."""
         self._link.connection().copy_from(view._reader(), _args.path(source), _args.path(target))
+
+    def _copy_file_from(self, view: View, source: str, target: str) -> None:
+        """Like `_copy_from`, for a file whose copy is dated now."""
+        stat = view.stat(source, follow_symlinks=True)
+        file = Writer(self._upload(target, _args.attrs("file", stat.meta, stat.mode), "narrow"), target)
+        try:
+            file.writelines(view.chunks(stat.path))
+            file._save()
+        finally:
+            file.discard()
 
     def _remove_seen(self, view: View, path: str) -> None:
         """Removes a file or a tree as `view` shows it, and no write that the view lacks.

@@ -1,4 +1,3 @@
-# xfail
 """A job's `put_many` in `fs.session("c")` raises, since its generator fails. The job cleans up with `fs.rm("c/out/*")`, which
 succeeds. A write that raised may take effect only before the session's later writes, so no file may be left. The control
 removes the directory by its name."""

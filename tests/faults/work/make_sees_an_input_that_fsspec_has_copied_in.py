@@ -1,4 +1,3 @@
-# xfail
 """fsspec's `cp` must date the copy as its local file system does, or `make` keeps a stale result.
 
 The control replaces the input with `pipe`.
