@@ -23,13 +23,15 @@ class Pin(NamedTuple):
 
     cut: str
     identity: str
+    path: str
+    """Free of links, which may lead elsewhere at a later cut."""
     carried: tuple[Stat, bytes] | None = None
     """The version itself, where no lease keeps it."""
 
 
 def _take_at(view: View, path: str) -> tuple[Stat, Pin, bytes | _native.Version]:
     stat, identity, source = view._reader().version(_args.path(path), SMALL)
-    return stat, Pin(view.cut, identity), source
+    return stat, Pin(view.cut, identity, stat.path), source
 
 
 def _take(fs: Base, name: str, pin: Pin | None) -> tuple[Stat, Pin, bytes | _native.Version]:
@@ -47,7 +49,7 @@ def _take(fs: Base, name: str, pin: Pin | None) -> tuple[Stat, Pin, bytes | _nat
 
     def at(cut: str | None) -> tuple[Stat, Pin, bytes | _native.Version]:
         with session.view(cut, fs._timeout) as view:
-            return _take_at(view, path)
+            return _take_at(view, pin.path if pin else path)
 
     try:
         return at(pin.cut if pin else None)

@@ -1,4 +1,3 @@
-# xfail
 """Mode "r" "keeps its version, also when pickled". A file of 1 MiB is opened as `latest/data`, and the link `latest` then
 moves from one run to the next. A little later the open file is pickled, and is read in a forked worker. Both must give
 the first run's bytes, or raise. "A little later" is a minute by default; a short window makes it a few seconds here, and
