@@ -40,10 +40,11 @@ def ends_in_slash(name: Any) -> bool:
 
 
 def expand(fs: Any, names: Any, recursive: bool, maxdepth: int | None, withdirs: bool = True) -> list[str]:
-    """fsspec's `expand_path`, for reading."""
+    """fsspec's `expand_path`, for reading, but each path is in the place of the last name that gives it."""
     check_depth(maxdepth)
-    found: set[str] = set()
+    paths: list[str] = []
     for name in map(fs._strip_protocol, [names] if is_one(names) else names):
+        found: set[str] = set()
         tops: Any = [name]
         depth = maxdepth
         if _is_pattern(fs, name):
@@ -53,9 +54,10 @@ def expand(fs: Any, names: Any, recursive: bool, maxdepth: int | None, withdirs:
             found.add(name)
         if recursive and depth != 0:
             found.update(path for top in tops for path in fs.find(top, maxdepth=depth, withdirs=withdirs))
-    if not found:
+        paths += sorted(found)
+    if not paths:
         raise _from_errno(errno.ENOENT, str(names))
-    return sorted(found)
+    return list(reversed(dict.fromkeys(reversed(paths))))
 
 
 def pair_up(

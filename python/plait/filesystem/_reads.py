@@ -36,7 +36,7 @@ class Reads(Listings):
         **_: Any,
     ) -> list[str]:
         with literally() if assume_literal else contextlib.nullcontext():
-            return expand(self, path, recursive, maxdepth, withdirs)
+            return sorted(expand(self, path, recursive, maxdepth, withdirs))
 
     def cat_file(
         self, path: str, start: Bound = None, end: Bound = None, view: View | None = None, **options: Any

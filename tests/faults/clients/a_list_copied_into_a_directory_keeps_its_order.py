@@ -1,4 +1,3 @@
-# xfail
 """docs/fsspec.md: "A list is written in its order, so its last file can mark the others as done." That must hold when the
 list's target is one directory. A reader polls for `_SUCCESS` and then looks for the parts. A `put` and a `copy` whose
 second source is missing must leave no marker. The control gives a list of targets."""
