@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import secrets
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
@@ -151,8 +152,8 @@ class Reads(Listings):
             if lpath is None or isfilelike(lpath) or outfile:
                 AbstractFileSystem.get_file(fs, rpath, lpath, callback, outfile, **options)
             elif options:
-                with _local_copy(fs._stat(rpath, follow=True), lpath):
-                    AbstractFileSystem.get_file(fs, rpath, lpath, callback, **options)
+                with _local_copy(fs._stat(rpath, follow=True), lpath) as target:
+                    AbstractFileSystem.get_file(fs, rpath, target, callback, **options)
             else:
                 session, path = fs._locate(rpath)
                 with session.view() as view:
@@ -160,19 +161,21 @@ class Reads(Listings):
 
 
 @contextlib.contextmanager
-def _local_copy(stat: Stat, local: Any) -> Iterator[None]:
-    """A new local file is no easier to read than the original, and goes if the copy fails."""
+def _local_copy(stat: Stat, local: Any) -> Iterator[Any]:
+    """Where to write. A new local file is no easier to read than the original, and appears whole."""
     _native.check_local_links(os.fsdecode(local))
-    if is_new := not stat.is_dir and not os.path.lexists(local):
-        os.makedirs(os.path.dirname(os.path.abspath(local)), exist_ok=True)
+    if stat.is_dir or os.path.lexists(local):
+        yield local
+        return
+    os.makedirs(folder := os.path.dirname(os.fsdecode(local)) or ".", exist_ok=True)
+    partial = os.path.join(folder, f".plait-{secrets.token_hex(8)}")
     try:
-        if is_new:
-            os.close(os.open(local, os.O_CREAT | os.O_WRONLY, stat.mode & 0o777 | 0o200))
-        yield
+        os.close(os.open(partial, os.O_CREAT | os.O_EXCL | os.O_WRONLY, stat.mode & 0o777 | 0o200))
+        yield partial
+        os.replace(partial, local)
     except BaseException:
-        if is_new:
-            with contextlib.suppress(OSError):
-                os.remove(local)
+        with contextlib.suppress(OSError):
+            os.remove(partial)
         raise
 
 
@@ -180,12 +183,12 @@ def _download(
     view: View, path: str, known: tuple[Stat, bytes | None] | None, local: Any, callback: Any
 ) -> None:
     stat, content = known or (view.stat(path, follow_symlinks=True), None)
-    with _local_copy(stat, local):
+    with _local_copy(stat, local) as target:
         if stat.is_dir:
             return os.makedirs(local, exist_ok=True)
         chunks = view.chunks(stat.path) if content is None else [content]
         callback.set_size(stat.size)
-        with open(local, "wb") as file:
+        with open(target, "wb") as file:
             for chunk in chunks:
                 callback.relative_update(file.write(chunk))
 

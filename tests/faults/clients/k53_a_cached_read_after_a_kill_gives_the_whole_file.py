@@ -1,4 +1,3 @@
-# xfail
 """A process is killed while `simplecache::` downloads a file. A later read with the same cache must give the whole file, or
 raise. The newest fsspec downloads to a temporary name by itself. So the case then installs, into its own directory, the
 oldest release that pyproject.toml accepts. The control lets the first process finish."""
