@@ -1,5 +1,6 @@
 """A session's connection, which a forked child replaces with one of its own."""
 
+import contextlib
 import os
 import weakref
 from collections.abc import Callable
@@ -7,7 +8,7 @@ from typing import TypeVar
 
 from . import _native
 from ._forks import Lock
-from .errors import ClosedError, ExpiredError, NotFoundError
+from .errors import ClosedError, ConfigError, ExpiredError, NotFoundError
 
 T = TypeVar("T")
 
@@ -26,16 +27,9 @@ class Link:
     """In a child, the first use opens a new session that carries on from what the parent had seen."""
 
     def __init__(
-        self,
-        config: _native.Config,
-        container: str,
-        timeout: float,
-        early: bool,
-        after: str | None,
-        is_shared: bool,
+        self, config: _native.Config, container: str, timeout: float, early: bool, after: str | None
     ) -> None:
-        """A shared one has no owner to open another when it ends, so it does that itself."""
-        self._is_shared = is_shared
+        self._reload: Callable[[], _native.Config] | None = None
         self._opening = (config, container, timeout, early)
         self._connection = _native.Connection(*self._opening, None, after)
         self._past: _native.Past | None = None
@@ -45,6 +39,10 @@ class Link:
         self.closed = False
         _links.add(weakref.ref(self, _links.discard))
 
+    def share(self, reload: Callable[[], _native.Config]) -> None:
+        """A shared one has no owner to open another when it ends, so it does that itself."""
+        self._reload = reload
+
     def connection(self) -> _native.Connection:
         if self.closed:
             raise ClosedError("the session is closed")
@@ -52,6 +50,7 @@ class Link:
             with self._lock():
                 if self._is_spent():
                     self.bequeath()
+                    self._renew_config()
                     self._connection = same_snapshot(
                         lambda: _native.Connection(*self._opening, self._past, None),
                         lambda it: it.latest().cut(),
@@ -59,8 +58,14 @@ class Link:
                     )
         return self._connection
 
+    def _renew_config(self) -> None:
+        """The client file may have been issued again. If it is gone, the old credentials may still do."""
+        with contextlib.suppress(ConfigError):
+            if self._reload and (config := self._reload()).site == self._opening[0].site:
+                self._opening = (config, *self._opening[1:])
+
     def _is_spent(self) -> bool:
-        return not self._connection.is_ours() or (self._is_shared and self._connection.has_ended())
+        return not self._connection.is_ours() or (self._reload is not None and self._connection.has_ended())
 
     def close(self, wait: bool) -> None:
         self.closed = True

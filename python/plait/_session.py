@@ -68,7 +68,6 @@ class Session(Reading, Historical):
     """
 
     site: str
-    _is_shared = False
 
     def __init__(
         self,
@@ -81,7 +80,7 @@ class Session(Reading, Historical):
         self.site = config.site
         self.container = _args.text("container", container)
         token = None if after is None else _args.text("token", after)
-        self._link = Link(config, container, _args.seconds(timeout), bool(early), token, self._is_shared)
+        self._link = Link(config, container, _args.seconds(timeout), bool(early), token)
 
     def _reader(self) -> _native.Reader:
         return self._link.connection().latest()

@@ -1,5 +1,6 @@
 """The sessions behind file systems."""
 
+import functools
 import os
 import weakref
 from collections.abc import Callable, Iterator
@@ -15,8 +16,6 @@ class SharedSession(Session):
     """A file system's session. Its token and its flush cover the container's other writers at this site too,
     since a library such as Dask spreads one job's writes over many processes.
     """
-
-    _is_shared = True
 
     def token(self) -> str:
         return self.site_token()
@@ -128,8 +127,11 @@ class Sessions:
         return session
 
     def _connect(self, container: str) -> SharedSession:
+        load = functools.partial(load_config, self._config)
         try:
-            return SharedSession(load_config(self._config), container, self._timeout, after=self._after)
+            session = SharedSession(load(), container, self._timeout, after=self._after)
         except NotFoundError as error:
             # zarr takes a FileNotFoundError for a chunk that was never written, and reads zeros.
             raise NoSnapshotError(error.strerror) from None
+        session._link.share(load)
+        return session

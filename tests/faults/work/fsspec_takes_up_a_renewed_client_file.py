@@ -1,4 +1,3 @@
-# xfail
 """fsspec must use a client file that was issued again at the same path, once the old key is refused.
 
 The control gives the new file another name.
