@@ -6,6 +6,7 @@ import os
 import threading
 import weakref
 from collections import defaultdict
+from collections.abc import Callable
 from typing import NoReturn, Protocol
 
 from . import _native
@@ -46,6 +47,8 @@ def release(holder: Leasing) -> None:
 
 
 _plain_exit = os._exit
+before_exit: list[Callable[[bool], None]] = []
+"""They keep the open files that the native module does not know, and are told whether they may wait."""
 
 
 def _wrap_exit(is_worker: bool) -> None:
@@ -54,10 +57,15 @@ def _wrap_exit(is_worker: bool) -> None:
     It is a worker's ordinary end. Any other caller wants to end soon, and with the status that it gives.
     """
     plain_exit, report_debts, keep_open_files = _plain_exit, _native.report_debts, _native.keep_open_files
+    keepers = before_exit
 
     def _exit(status: int) -> NoReturn:
-        keep_open_files(is_worker)
-        plain_exit(1 if report_debts() and is_worker and status == 0 else status)
+        try:
+            for keep in keepers:
+                keep(is_worker)
+        finally:
+            keep_open_files(is_worker)
+            plain_exit(1 if report_debts() and is_worker and status == 0 else status)
 
     # A pickle finds it by these.
     _exit.__module__, _exit.__qualname__ = "os", "_exit"

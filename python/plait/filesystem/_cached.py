@@ -3,13 +3,15 @@
 import contextlib
 import os
 import shutil
+import tempfile
+import weakref
 from typing import Any
 
 from fsspec.implementations import cached
 
 from .. import _args, _native
-from .._forks import Lock
-from .._saving import SavedOnClose, watched
+from .._forks import Lock, before_exit
+from .._saving import SavedOnClose, keep_and_tell, watched
 from .._streams import Writer
 from ..errors import LinkError
 from ._base import Base, is_ours
@@ -18,6 +20,8 @@ from ._listings import MISSING
 from ._transaction import begin, complete, give_up
 
 _Plain: Any = cached.LocalTempFile
+# Not a WeakSet, whose iteration fails if another thread adds to it.
+_files: set["weakref.ref[CachedFile]"] = set()
 
 
 class CachedFile(SavedOnClose, _Plain):
@@ -33,6 +37,7 @@ class CachedFile(SavedOnClose, _Plain):
         # At the program's end, fsspec removes a temporary cache before this file is finalised.
         self._reading: int | None = os.open(self.fn, os.O_RDONLY)
         self._begin(self.path)
+        _files.add(weakref.ref(self, _files.discard))
 
     def __enter__(self) -> Any:
         return self
@@ -90,6 +95,21 @@ class CachedFile(SavedOnClose, _Plain):
             shutil.copyfileobj(source, target)
             return target._keep(why)
 
+    def _keep_at_exit(self, may_wait: bool) -> str:
+        """Takes the bytes out of the cache, and says where they are. A site may take long to answer."""
+        why = "the process ended before the file was saved"
+        if may_wait:
+            why = keep_and_tell(self._keep, why)
+            self._release()
+            return why
+        # A signal's handler may have interrupted a write.
+        with contextlib.suppress(OSError, RuntimeError):
+            self.fh.close()
+        descriptor, copy = tempfile.mkstemp(prefix="plait-unsaved-", dir=os.path.dirname(self.fn))
+        os.close(descriptor)
+        os.replace(self.fn, copy)
+        return f"{why}. Its bytes are in {copy!r}"
+
     def _dealloc_warn(self, wrapper: object) -> None:
         if self._intent and self._is_handed_over:
             self._forget()
@@ -123,6 +143,21 @@ class CachedFile(SavedOnClose, _Plain):
     def discard(self) -> None:
         self.is_complete = False
         super().discard()
+
+
+def _keep_unsaved(may_wait: bool) -> None:
+    for reference in _files.copy():
+        file = reference()
+        if file is not None and file._pid == os.getpid() and file.is_unsaved() and not file._is_handed_over:
+            try:
+                outcome = file._keep_at_exit(may_wait)
+            except OSError as error:
+                outcome = f"its bytes could not be kept: {error}"
+            with contextlib.suppress(OSError):
+                os.write(2, os.fsencode(f"plait: {file.path!r}: {outcome}\n"))
+
+
+before_exit.append(_keep_unsaved)
 
 
 def _new_file(kind: type, fs: object = None, *_: Any, **__: Any) -> Any:

@@ -1,4 +1,3 @@
-# xfail
 """`os._exit` "keeps the bytes of open files and warns", and an unsaved file leaves the old one, also through `simplecache::`.
 After a job has ended so, `plait lost` or a local file that the message names must have its bytes, and a read through
 the same cache must give the old file. In the control the job ends with `sys.exit`."""
