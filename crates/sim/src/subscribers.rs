@@ -19,7 +19,7 @@ impl Client {
     /// A session may have one follower.
     pub fn follow(&self, name: &str) -> Follower {
         let follow = self.session.follow(name).expect("the path is valid");
-        Follower { client: self.clone(), path: path(name), follow, given: Vec::new() }
+        Follower { client: self.clone(), path: path(name), follow, given: Vec::new(), earlier: Vec::new() }
     }
 }
 
@@ -56,6 +56,8 @@ pub struct Follower {
     follow: Follow,
     /// The bytes since the file was last replaced.
     pub given: Vec<u8>,
+    /// Those before.
+    earlier: Vec<u8>,
 }
 
 impl Follower {
@@ -63,11 +65,11 @@ impl Follower {
     pub async fn catch_up(&mut self, quiet: Duration) -> Result<()> {
         while let Some(followed) = self.follow.next(Some(quiet)).await? {
             match followed {
-                Followed::Restart => self.given.clear(),
+                Followed::Restart => self.earlier.append(&mut self.given),
                 Followed::Data(data) => self.given.extend(data),
             }
         }
-        self.client.sim.world().oracle.followed(self.client.number, &self.path, &self.given);
+        self.client.sim.world().oracle.followed(self.client.number, &self.path, &self.given, &self.earlier);
         Ok(())
     }
 }

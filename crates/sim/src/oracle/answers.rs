@@ -175,13 +175,19 @@ impl Oracle {
         require_eq!(known, self.files_at(dir, &self.shown_in(reached)), "watch: what lies in {dir:?}");
     }
 
-    /// A follower that has gone quiet must have been given each append of the file once.
-    pub fn followed(&mut self, session: SessionNumber, path: &Path, given: &[u8]) {
+    /// A follower that has gone quiet must have been given each append of the file once. Since it last started over,
+    /// that is the whole file, or just those of its appends that it was not given `earlier`.
+    pub fn followed(&mut self, session: SessionNumber, path: &Path, given: &[u8], earlier: &[u8]) {
         self.checks.count("follow steps");
         let shown =
             self.shown_in(self.sessions[session].followed.as_ref().expect("the follower had an answer"));
         let bytes = self.files.state_at(path, &shown).bytes();
-        require_eq!(sorted_words(given), sorted_words(&bytes), "follow: the appends of {path:?}");
+        let (given, mut wanted) = (sorted_words(given), sorted_words(&bytes));
+        if given != wanted {
+            let earlier = sorted_words(earlier);
+            wanted.retain(|word| earlier.binary_search(word).is_err());
+        }
+        require_eq!(given, wanted, "follow: the appends of {path:?}");
     }
 
     /// What keeps these views, one of each site, from being the end state. They must all show the same, with
