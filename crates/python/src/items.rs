@@ -160,7 +160,7 @@ pub struct Follower;
 
 #[pymethods]
 impl Follower {
-    /// How often the file was replaced or removed. The chunk after a rise is from the file's start.
+    /// How often the file was replaced or removed. After a rise comes the new file, less what was given of it.
     #[getter]
     fn restarts(this: PyRef<'_, Self>) -> PyResult<u64> {
         Ok(lock(this.as_super().0.get(this.py())?).restarts)
