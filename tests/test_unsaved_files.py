@@ -21,7 +21,6 @@ import plait
 import pytest
 from harness import PATIENCE, eventually, noise
 from test_fsspec_safety import OLD, OPENERS, fs, name, plain, write  # noqa: F401
-from test_known_issues import BROKEN, PROMISE
 
 # ruff: noqa: F811
 
@@ -290,11 +289,10 @@ def test_os_exit_does_not_wait_out_a_silent_site(exit_at_a_silent_site):
     assert exit_at_a_silent_site(5) == (3, [b"xxxxx"])
 
 
-@pytest.mark.xfail(raises=BROKEN, strict=True, reason="a known issue")
 def test_a_large_file_that_fails_in_an_outage_is_kept_whole(exit_at_a_silent_site):
     _, (copy,) = exit_at_a_silent_site(MIB + 5)
     assert copy[MIB:] == b"xxxxx"
-    assert set(copy) == set(b"x"), PROMISE
+    assert set(copy) == set(b"x")
 
 
 def test_a_dropped_file_is_saved_only_where_it_replaces_nothing(fs, container, kept):

@@ -13,6 +13,7 @@ use plait_client::{Error, Extent, Session, Upload};
 use plait_model::limits;
 use tempfile::SpooledTempFile;
 
+use crate::sent::SentCopy;
 use crate::streams::feed;
 
 /// A shorter hole is sent as zeros, which keeps a scattered file in few pieces.
@@ -45,6 +46,7 @@ pub struct Contents {
     /// It has the upload meanwhile. If its caller is interrupted, the next one carries it on.
     sending: Option<BoxFuture<'static, (Upload, Result<(), Error>)>>,
     sent: u64,
+    sent_copy: Option<SentCopy>,
     tail: Vec<u8>,
     /// How long the tail may get.
     buffer: usize,
@@ -77,6 +79,7 @@ impl Contents {
             upload: None,
             sending: None,
             sent: 0,
+            sent_copy: None,
             tail: Vec::new(),
             buffer: buffer.max(limits::BLOCK),
             spool: SpooledTempFile::new(buffer),
@@ -129,6 +132,8 @@ impl Contents {
         self.finish_sending().await?;
         self.buffer = limits::BLOCK;
         let tail = std::mem::replace(&mut self.tail, Vec::with_capacity(self.buffer));
+        let copy = if self.sent == 0 { SentCopy::new() } else { self.sent_copy.take() };
+        self.sent_copy = copy.and_then(|copy| copy.extend(&tail));
         self.sent += tail.len() as u64;
         let mut upload = self.upload.take().unwrap_or_else(|| self.session.awaited().upload());
         let sending = async move {
@@ -219,24 +224,33 @@ impl Contents {
         Ok(())
     }
 
-    /// Copies the parts that have not streamed to a local file, each at its offset, and says where they are.
+    /// Copies the parts that it still has to a local file, each at its offset, and says where they are.
     pub fn keep_locally(&mut self) -> String {
+        let mut copied = self.copy_parts();
+        if copied.is_err() && self.sent_copy.take().is_some() {
+            // The rest may fit.
+            copied = self.copy_parts();
+        }
         let has_streamed = |part: &(u64, Source)| matches!(part.1, Source::Stream(at) if at < self.sent);
-        let which = match self.parts.values().any(has_streamed) {
+        let which = match self.sent_copy.is_none() && self.parts.values().any(has_streamed) {
             true => "those that had not been sent, with zeros for the others",
             false => "them all",
         };
-        match self.copy_unsent() {
+        match copied {
             Ok(path) => format!("The local file {path:?} has {which}"),
             Err(error) => format!("A local copy failed too: {error}"),
         }
     }
 
-    fn copy_unsent(&mut self) -> std::io::Result<PathBuf> {
+    fn copy_parts(&mut self) -> std::io::Result<PathBuf> {
         let mut copy = tempfile::Builder::new().prefix("plait-unsaved-").tempfile()?;
         for (&start, &(end, source)) in &self.parts {
             match source {
                 Source::Stream(at) => {
+                    if let Some(sent) = self.sent_copy.as_mut().filter(|_| at < self.sent) {
+                        copy.seek(SeekFrom::Start(start))?;
+                        sent.copy_to(at..self.sent.min(at + end - start), copy.as_file_mut())?;
+                    }
                     let [from, to] = [at, at + end - start].map(|it| it.saturating_sub(self.sent));
                     copy.seek(SeekFrom::Start(end - (to - from)))?;
                     copy.write_all(&self.tail[from as usize..to as usize])?;

@@ -14,6 +14,7 @@ mod output;
 mod reader;
 mod records;
 mod search;
+mod sent;
 mod streams;
 mod unsaved;
 mod version;
