@@ -49,7 +49,13 @@ impl Appender {
             pending.await?;
             self.session.meet_renames_if_prompt(&self.path).await?;
             if let Some(file) = self.file().await? {
-                return self.reach_links(&file).await;
+                // A refusal would tell the caller that nothing was stored, and that it may try again.
+                return self.reach_links(&file).await.map_err(|error| match error {
+                    Error::OverQuota(_) | Error::NoSpace(_) => Error::Unavailable(format!(
+                        "the append is stored, but the file's other names lack it: {error}"
+                    )),
+                    error => error,
+                });
             } else if self.session.was_carried(&self.path, self.born, key).await? {
                 return Ok(());
             }

@@ -9,6 +9,8 @@ log had the record twice. That showed in 3 of 3 runs. With no link, a refused re
 **Cause.** `Appender::append` in crates/client/src/append.rs has its append acknowledged, and then calls `reach_links`, whose write to the other name is refused. It returns that refusal as its own.
 `_send` in python/plait/filesystem/_appends.py takes every plain `NoSpaceError` for an append that changed nothing, and keeps the bytes for the next try. By reading, a full site can do the same.
 
-**Fix.** Open. Not tried. Do not link a file that Python has open for appending.
+**Fix.** Once the append is stored, a refusal for the other names is reported as `UnavailableError`, after which nothing is sent again.
+
+**Cost.** The file takes no more appends, and must be opened again.
 
 **Test.** The case of this name.

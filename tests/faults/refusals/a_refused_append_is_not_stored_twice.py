@@ -1,4 +1,3 @@
-# xfail
 """An append in mode "a" that raises `QuotaError` must be stored once when the next flush repeats it.
 
 The file gets a hard link while it is open, so the quota has room for the bytes under only one name. In the control
