@@ -12,4 +12,4 @@
 
 **Cost.** rclone has no MD5 for such a key.
 
-**Test.** `tests/faults/s3/moving_a_file_onto_its_link_keeps_the_bytes.py`.
+**Test.** `tests/faults/s3/moving_a_file_onto_its_link_keeps_the_bytes.py`. What is open has `rclone_moves_a_file_onto_its_link_by_checksum.py`, expected to fail.

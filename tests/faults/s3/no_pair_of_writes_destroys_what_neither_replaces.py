@@ -1,8 +1,10 @@
 # also: at-once
 # also: partition
+# also: at-once unknowable; xfail sometimes
 """Makes every pair of writing calls, through every interface, on a name that is vacant, a file or a directory:
 in turn, at once at one site, or at two sites in a partition. In some order of the calls that succeeded, all
-confirmed bytes must be there that no later call meant to replace."""
+confirmed bytes must be there that no later call meant to replace. The pairs in which one call cannot know of
+the other are tried apart, with the argument `unknowable`."""
 
 import contextlib
 import itertools
@@ -115,7 +117,7 @@ def is_tried(state, one, other):
     is_of_use = {"in-turn": may_succeed[0], "at-once": any(may_succeed) and one <= other}.get(
         MODE, all(may_succeed)
     )
-    return is_of_use and not cannot_know(one, other) and not cannot_know(other, one)
+    return is_of_use and (cannot_know(one, other) or cannot_know(other, one)) == ("unknowable" in sys.argv)
 
 
 def user(site, data):
@@ -213,6 +215,6 @@ for (state, *calls), outcome, content in zip(trials.values(), outcomes, contents
     if not any(owed(state, order) <= there for order in [done] + [done[::-1]] * (MODE != "in-turn")):
         losses.append(f"{state}: {calls[0]} and {calls[1]} succeeded {outcome}, and left {content}")
 print(*losses, sep="\n")
-assert succeeded == set(CALLS), f"never succeeded: {set(CALLS) - succeeded}"
+assert "unknowable" in sys.argv or succeeded == set(CALLS), f"never succeeded: {set(CALLS) - succeeded}"
 check("pairs that lost confirmed bytes", not losses, f"{len(losses)} of {len(trials)}")
 verdict("bytes to go only under a call that means to replace them")
