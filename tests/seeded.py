@@ -31,13 +31,15 @@ def harm_nodes(cluster, rng, stop):
 
 
 @contextlib.contextmanager
-def mounts_of_one_site(new_cluster, folder, seed, count):
+def mounts_of_one_site(new_cluster, folder, seed, count, code=0):
     """With every fourth seed they have no read leases."""
     cluster, stop = new_cluster("--sites=arden", "--nodes=3"), threading.Event()
     options = ["--no-read-leases"] * (seed % 4 == 3)
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(1) as pool:
         tops = [
-            stack.enter_context(mounted(cluster, "arden", "c", folder / f"mount{number}", *options))
+            stack.enter_context(
+                mounted(cluster, "arden", "c", folder / f"mount{number}", *options, code=code)
+            )
             for number in range(count)
         ]
         faults = os.environ.get("PLAIT_FAULTS") and pool.submit(

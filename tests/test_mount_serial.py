@@ -1,0 +1,162 @@
+"""Mounts of one site make random calls at once. Some serial order of those must give the same on a local disk."""
+
+import contextlib
+import errno
+import fcntl
+import itertools
+import os
+import random
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
+
+import pytest
+from seeded import SEEDS, mounts_of_one_site
+
+NAMES = ["a", "b", "c", "d/a", "d/b", "e/a", "e/b"]
+
+
+class Program:
+    """Each method is one call."""
+
+    def __init__(self, top):
+        self.top, self.file = top, None
+
+    def link(self, name, new):
+        os.link(self.top / name, self.top / new)
+
+    def rename(self, name, new):
+        os.rename(self.top / name, self.top / new)
+
+    def unlink(self, name):
+        os.unlink(self.top / name)
+
+    def truncate(self, name, size):
+        os.truncate(self.top / name, size)
+
+    def chmod(self, name, mode):
+        os.chmod(self.top / name, mode)
+
+    def setxattr(self, name, value):
+        os.setxattr(self.top / name, "user.key", value)
+
+    def open(self, name, flags):
+        self.file = os.open(self.top / name, os.O_WRONLY | flags)
+
+    def append(self, data, is_locked):
+        """It returns once the bytes are handed over."""
+        if is_locked:
+            fcntl.flock(self.file, fcntl.LOCK_SH)
+        os.write(self.file, data)
+        fcntl.flock(self.file, fcntl.LOCK_UN) if is_locked else os.fsync(self.file)
+
+    def close(self):
+        if self.file is not None:
+            file, self.file = self.file, None
+            os.close(file)
+
+    def call(self, verb, *arguments):
+        try:
+            getattr(self, verb)(*arguments)
+        except OSError as error:
+            return errno.errorcode[error.errno]
+
+
+def random_call(rng, program, state):
+    if program.file is not None and rng.random() < 0.6:
+        return "append", rng.randbytes(2), rng.random() < 0.5
+    name, new = rng.choice(list(state) or NAMES), rng.choice(NAMES)
+    return rng.choice(
+        [
+            *[("link", name, new), ("rename", name, new), ("open", name, os.O_APPEND)] * 2,
+            ("rename", *rng.sample("de", 2)),
+            ("unlink", name),
+            ("truncate", name, rng.randrange(8)),
+            ("chmod", name, 0o600 | rng.randrange(0o100)),
+            ("setxattr", name, rng.randbytes(2).hex().encode()),
+            ("open", name, os.O_TRUNC | os.O_APPEND),
+        ]
+    )
+
+
+def set_up(top):
+    (top / "d").mkdir(parents=True)
+    (top / "a").write_bytes(b"first")
+    (top / "b").write_bytes(b"second")
+    os.link(top / "a", top / "d/a")
+
+
+def state_of(top):
+    def describe(path):
+        return path.read_bytes(), path.stat().st_mode, [os.getxattr(path, key) for key in os.listxattr(path)]
+
+    return {name: describe(top / name) for name in NAMES if (top / name).exists()}
+
+
+def replay(top, steps):
+    """The state after these calls on a local disk, and which names and descriptors are then one file."""
+    shutil.rmtree(top, ignore_errors=True)
+    set_up(top)
+    with contextlib.ExitStack() as stack:
+        programs = [stack.enter_context(contextlib.closing(Program(top))) for _ in range(3)]
+        for number, call, outcome in steps:
+            if call[0] == "open":
+                programs[number].close()
+            if programs[number].call(*call) != outcome:
+                return None, None
+        files = [top / name for name in state_of(top)] + [it.file for it in programs if it.file is not None]
+        inodes = [os.stat(file).st_ino for file in files]
+        return state_of(top), tuple(map(inodes.index, inodes))
+
+
+def play(rng, pool, tops, local):
+    """It ends early once a program is told that another mount has taken its open file or its directory."""
+
+    def call_after(program, call, delay):
+        time.sleep(delay)
+        return program.call(*call)
+
+    *tops, witness = tops
+    set_up(rng.choice(tops))
+    orders, state = [[]], state_of(witness)
+    with contextlib.ExitStack() as stack:
+        programs = [Program(top) for top in tops]
+        for program in programs:
+            stack.callback(program.call, "close")
+        for turn in range(10):
+            numbers = rng.sample(range(3), rng.choice([2, 3]))
+            chosen = [programs[number] for number in numbers]
+            calls = [random_call(rng, program, state) for program in chosen]
+            if any(it.call("close") for it, call in zip(chosen, calls, strict=True) if call[0] == "open"):
+                return turn
+            outcomes = list(pool.map(call_after, chosen, calls, [rng.random() / 250 for _ in calls]))
+            if "ESTALE" in outcomes:
+                return turn
+            steps, state = list(zip(numbers, calls, outcomes, strict=True)), state_of(witness)
+            longer = [[*order, *more] for order in orders for more in itertools.permutations(steps)]
+            orders = distinct(local, longer, state)
+            # An unlock cannot report a refused write, so the `close` does.
+            if not orders and "ESTALE" in [it.call("close") for it in programs]:
+                return turn
+            assert orders, f"no order of {steps} after {longer[0][: -len(steps)]} gives {state}"
+    assert [state_of(top) for top in tops] == [state] * len(tops)
+    return turn + 1
+
+
+def distinct(local, orders, state):
+    """Of the orders that give `state`, one for each way in which later calls can turn out."""
+    replays = [(order, *replay(local, order)) for order in orders]
+    return list({links: order for order, found, links in replays if found == state}.values())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_calls_at_once_have_the_result_of_some_order(new_cluster, tmp_path, seed):
+    """With an odd seed, two of the three programs share a mount."""
+    rng, turns = random.Random(seed), 0
+    with mounts_of_one_site(new_cluster, tmp_path, seed, 4, mock.ANY) as tops, ThreadPoolExecutor() as pool:
+        tops[0] = tops[seed % 2]
+        for game in range(40):
+            turns += play(rng, pool, [top / str(game) for top in tops], tmp_path / "local")
+    print(turns, "turns were checked")
+    assert turns >= 100
