@@ -5,7 +5,7 @@ use plait_model::query::Stat;
 use plait_model::{Kind, OrderKey, Path};
 use plait_protocol::Error;
 
-use crate::{Result, Session, Write};
+use crate::{Claim, Result, Session, Write};
 
 pub struct Appender {
     session: Session,
@@ -65,12 +65,14 @@ impl Appender {
 
     /// Gives the appends to the names that the file has got since it was opened.
     async fn reach_links(&self, file: &Stat) -> Result<()> {
-        if !file.ties.names().is_empty() {
+        let Some(links) = self.session.claim_links(file).await? else { return Ok(()) };
+        let levelling = async {
             let view = self.session.view().await?;
             let mut names = view.hard_links(&self.path, file.ties.names()).await?;
-            for name in self.session.level(&view, &mut names).await? {
-                self.session.meet_renames_if_prompt(&name).await?;
-            }
+            self.session.level(&view, &mut names).await
+        };
+        for name in Claim::during(Some(links), levelling).await? {
+            self.session.meet_renames_if_prompt(&name).await?;
         }
         Ok(())
     }

@@ -2,6 +2,9 @@
 //!
 //! A change is one operation on all of them: it has one key and one copy of its bytes, and is taken or refused whole. So the
 //! names have the same [history](Stat::history) in every view, unless a writer did not know of one.
+//!
+//! Whoever changes a linked file or its list by what it has read, first claims its own name and then the file's *links*.
+//! That claim goes by the file's identity, so all names have the same. Its holder waits for no other.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -14,9 +17,14 @@ use plait_model::{Change, OrderKey, Path, Piece, limits};
 use plait_protocol::Error;
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::Edit;
+use plait_protocol::wire::locks::Span;
 
+use crate::locks::Wants;
 use crate::port::unexpected;
-use crate::{Pending, Reader, Result, Session};
+use crate::{Claim, Pending, Reader, Result, Session};
+
+/// The claims of links are those of names in this directory.
+const LINKS: &str = "claims of hard links";
 
 /// Whether a file has no names but these, if `removed` others have gone since there were too many to list.
 pub fn are_all_names(names: &[Stat], removed: u32) -> bool {
@@ -113,6 +121,24 @@ impl Reader {
 }
 
 impl Session {
+    /// The site's one right to change the file under all its names, if it lists others. Later views have all such changes so far.
+    pub async fn claim_links(&self, file: &Stat) -> Result<Option<Claim>> {
+        let Some(identity) = file.identity().filter(|_| !file.ties.names().is_empty()) else {
+            return Ok(None);
+        };
+        let name = Path::file(format!("{LINKS}/{:x}", identity.root))?;
+        let claim = self.acquire(Wants::default().name(&name, Span::CREATION), self.0.timeout).await?;
+        let names = file.ties.names().iter().chain([&file.path]);
+        Ok(Some(names.fold(claim, |claim, name| claim.for_writes_to(self, name))))
+    }
+
+    /// Like [`Self::claim_links`], for all files at once.
+    pub(crate) async fn claim_all_links(&self) -> Result<Claim> {
+        let all = Path::file(LINKS)?;
+        let claim = self.acquire(Wants::default().tree(&all), self.0.timeout).await?;
+        self.await_tree(&all).await.map(|()| claim)
+    }
+
     /// Queues a change through an open file. Each of its names is given with where the file began there. `data` becomes
     /// the amendment's pieces.
     pub async fn start_amending(
@@ -140,12 +166,17 @@ impl Session {
         self.queue(Draft { vouchers: draft.vouchers.repeat(draft.edits.len()), ..draft }).await
     }
 
-    /// Changes what is at the path of `file`, and that file under its other names.
+    /// Changes what is at the path of `file`, which the caller has claimed, and that file under its other names.
     pub(crate) async fn change_all_names(&self, file: &Stat, change: Change) -> Result<()> {
-        change.check().map_err(Error::Invalid)?;
-        let mut edits = vec![Edit { path: file.path.clone(), change: change.clone() }];
-        edits.extend(self.latest().other_names(file).await?.iter().map(|name| edit_of(name, change.clone())));
-        self.queue(Draft { edits, ..Draft::default() }).await?.await
+        let links = self.claim_links(file).await?;
+        let changing = async {
+            let mut edits = vec![Edit { path: file.path.clone(), change: change.clone() }];
+            edits.extend(
+                self.latest().other_names(file).await?.iter().map(|name| edit_of(name, change.clone())),
+            );
+            self.queue(Draft { edits, ..Draft::default() }).await?.await
+        };
+        Claim::during(links, changing).await
     }
 
     /// Comes before `file` is linked as `new`. If its list is full, the names that have gone are taken from all lists.
@@ -173,6 +204,7 @@ impl Session {
 
     /// Gives all `names` of a hard link the bytes of the one that has had the most writes in the fixed `view`. One that
     /// would lose bytes of its own becomes a separate file instead, and leaves `names`. Gives the paths that it has changed.
+    /// The caller has [claimed the links](Self::claim_links) before it took the view.
     pub async fn level(&self, view: &Reader, names: &mut Vec<Stat>) -> Result<Vec<Path>> {
         let rank = |name: &&Stat| (name.history().writes, Reverse(name.lineage.born));
         let Some(fullest) = names.iter().max_by_key(rank).cloned() else { return Ok(Vec::new()) };

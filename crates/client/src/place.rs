@@ -19,7 +19,7 @@ pub use self::claimed::Wanted;
 use crate::port::unexpected;
 use crate::rename::{Relocation, Rename, RenameRules, Renamed};
 use crate::walk::{Last, Name, Place};
-use crate::{Reader, Result, Session};
+use crate::{Claim, Hold, Reader, Result, Session};
 
 /// What a write is going to do at a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -182,11 +182,36 @@ impl Session {
         meta: BTreeMap<String, Option<String>>,
     ) -> Result<()> {
         self.check_writable()?;
-        let found = match self.look_up([name], Last::Follow).await?.pop().ok_or_else(unexpected)? {
-            Err(Error::NotFound(_)) => None,
-            place => place?.stat,
-        };
-        let Some(mut stat) = found else { return Ok(()) };
+        Change::SetAttrs { mode, mtime, meta: meta.clone() }.check().map_err(Error::Invalid)?;
+        loop {
+            let path = match self.look_up([&name], Last::Follow).await?.pop().ok_or_else(unexpected)? {
+                Err(Error::NotFound(_)) => return Ok(()),
+                place => Path::file(place?.path)?,
+            };
+            // Behind the session's rename there, which would wait for this claim.
+            drop(self.0.gate.take_turn([path.clone(), path.clone()]).await);
+            let names = &[(path, Hold::Loose)];
+            let look = |view: Reader| async move { Ok(view.stat_many([&names[0].0]).await?.pop().flatten()) };
+            match self.claim_and_look(names, look).await? {
+                (claim, Some(found)) if found.kind == Kind::Symlink => drop(claim),
+                (claim, found) => {
+                    let changing = async {
+                        let Some(found) = found else { return Ok(()) };
+                        self.change_claimed_attrs(found, mode, mtime, meta).await
+                    };
+                    return Claim::during(Some(claim), changing).await;
+                }
+            }
+        }
+    }
+
+    async fn change_claimed_attrs(
+        &self,
+        mut stat: Stat,
+        mode: Option<u16>,
+        mtime: Option<i64>,
+        meta: BTreeMap<String, Option<String>>,
+    ) -> Result<()> {
         let path = Path::file(&stat.path)?;
         if stat.hides_file() {
             return Err(dirs::hides_file(&path));

@@ -296,7 +296,7 @@ impl State {
     /// Applies the next operation, and takes its metadata.
     pub fn apply(&mut self, record: &mut Record) -> Option<Edit> {
         if let Some(relisting) = Relisting::of(&record.change) {
-            if let Some(inode) = self.inode.as_mut().filter(|inode| inode.kind == Kind::File) {
+            if let Some(inode) = self.inode.as_mut().filter(|inode| inode.kind != Kind::Directory) {
                 inode.ties.relist(relisting);
             }
             return None;

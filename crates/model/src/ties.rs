@@ -1,4 +1,4 @@
-//! What ties a regular file to other paths, besides its [`Identity`]: where else it may have begun, and its other names.
+//! What ties a file to other paths, besides its [`Identity`]: where else it may have begun, and its other names.
 //!
 //! Like the identity, they are stored as metadata that no reader is shown.
 

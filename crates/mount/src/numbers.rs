@@ -1,10 +1,11 @@
 //! Inode numbers. Programs such as `tar` take them for the identity of files, so they must outlast the kernel's caches.
 //!
 //! A number follows from a *slot*: the directory's number and the name. Only the exceptions are kept, so the rename of
-//! a directory makes two, whatever lies below it.
+//! a directory makes two, whatever lies below it. The names of a hard link share a slot, which follows from their identity.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
+use plait_client::Stat;
 use rustc_hash::FxHashMap;
 
 use crate::inodes::ROOT;
@@ -31,11 +32,20 @@ impl Slot {
     pub fn of(dir: u64, name: &[u8]) -> Self {
         Self(hash((dir, name)))
     }
+
+    pub fn of_link(file: &Stat) -> Option<Self> {
+        let identity = file.identity().filter(|_| !file.ties.names().is_empty())?;
+        Some(Self(hash((identity.root, identity.descent.from, file.ties.branch))))
+    }
 }
 
 impl Numbers {
     pub fn at(&self, slot: Slot) -> u64 {
         self.exceptions.get(&slot).copied().unwrap_or_else(|| hash((self.era, slot)))
+    }
+
+    pub fn given_to(&self, slot: Slot) -> Option<u64> {
+        self.exceptions.get(&slot).copied()
     }
 
     /// Gives the slot a number that no file has had.

@@ -1,4 +1,3 @@
-# xfail
 """A file has 15 values of 64,000 bytes, so one more fits its 1 MiB. Two sessions of one site each lengthen a short value of
 their own, one after the other. A call that succeeds must leave its value, or `plait lost` or `plait conflicts` must
 list the file. In the control the second session has seen the first."""

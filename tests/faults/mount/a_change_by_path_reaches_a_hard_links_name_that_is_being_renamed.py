@@ -1,4 +1,3 @@
-# xfail
 """`a` and `b` are one file. One mount calls truncate or chmod on `a`, while another mount of the site renames `b` to `c`. Nobody
 renames `a`. If both calls succeed, `c` must show the change. Control: the calls come one after another."""
 

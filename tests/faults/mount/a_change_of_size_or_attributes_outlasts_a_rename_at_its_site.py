@@ -1,4 +1,3 @@
-# xfail
 """One mount calls truncate, chmod, utime or setxattr on a path, while another mount of the site renames it. If both calls
 succeed, the new name must show the change. Control: the calls come one after another."""
 

@@ -1,4 +1,3 @@
-# xfail
 """One mount makes a FIFO and a symbolic link, and gives each a second name with `link`. Another mount sets the mtime through the
 first name. The second must show it, unless the link or the change was refused. Control: a regular file."""
 

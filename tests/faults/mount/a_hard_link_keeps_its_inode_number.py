@@ -1,4 +1,3 @@
-# xfail
 """One mount makes `a` and links it as `b`. A second mount lists the directory, and calls `stat` on `a` and on `b`. The listing's
 number for `b` must be that of `stat`. Then the kernel forgets its unused names, as it does when memory is short; a remount brings
 that about. `b` must keep its number. Control: `b` is a copy."""

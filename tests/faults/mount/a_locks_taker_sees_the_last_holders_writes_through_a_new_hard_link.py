@@ -1,4 +1,3 @@
-# xfail
 """A program has `a` open, and writes to it now and then. Another mount links it as `b`. The program takes a `flock`, writes and
 unlocks. A reader in a third mount then opens `b` and gets the lock. It must see that write.
 Control: the link is made before the program opens the file."""

@@ -1,4 +1,3 @@
-# xfail
 """One mount makes `a` and links it as `b`. In a second mount a program opens `a` for reading. That mount then removes `a`,
 appends to `b` and reads `b`. The program's next read must have the new line too, or fail.
 Control: the second mount has called `stat` on `b` before the removal."""

@@ -1,4 +1,3 @@
-# xfail
 """One mount calls truncate, chmod or setxattr on `a`, while another mount of the site links it as `b`. If both calls succeed,
 both names must show the change. Control: the calls come one after another."""
 

@@ -1,4 +1,3 @@
-# xfail
 """A program has `a` open. Another mount links it as `b`. The program writes, renames `a` to `c`, syncs and closes. No calls
 overlap. If all succeed, `b` must have the write. Control: the program does not rename the file."""
 

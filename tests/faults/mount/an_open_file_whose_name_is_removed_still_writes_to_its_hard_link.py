@@ -1,4 +1,3 @@
-# xfail
 """A program has `a` open for appending. Another mount links it as `b`. The program's own mount then removes `a`, or renames
 a new file onto it. The program appends, syncs and closes. `b` must have that line, unless a call or the mount fails.
 Control: the program's own mount makes the link."""

@@ -1,4 +1,3 @@
-# xfail
 """`a` and `b` are one file, linked by another mount. One thread opens `a`, appends and closes, while another thread in the same
 mount removes `a`. If the append succeeds, `b` must have it. Control: the removal follows the append."""
 

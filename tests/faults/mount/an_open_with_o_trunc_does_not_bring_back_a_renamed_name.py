@@ -1,4 +1,3 @@
-# xfail
 """One mount opens `d/a` with O_WRONLY | O_TRUNC, and no O_CREAT. It writes and closes. Meanwhile another mount of the site renames
 the file, renames its directory, or removes it. If all calls succeed, `d/a` must be gone, and a new name must have the new bytes.
 Control: the calls come one after another."""

@@ -1,4 +1,3 @@
-# xfail
 """A program has the log `a` open. Another mount links it as `b`. The program appends a line under `flock`, and unlocks. The other
 mount then removes `a`. The program syncs and closes. No calls overlap. If all succeed, `b` must have the line.
 Control: the program syncs before it unlocks."""

@@ -1,4 +1,3 @@
-# xfail
 """One mount empties `a`, as `: > a` does, while another mount of the site links it as `b`. If all calls succeed, `b` must be
 empty. Control: the calls come one after another."""
 

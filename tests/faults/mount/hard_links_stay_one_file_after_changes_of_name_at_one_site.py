@@ -1,4 +1,3 @@
-# xfail
 """`a` and `b` are one file. One mount links `b` as `d`, and then another mount of the site renames `a` to `c`, or the other way
 round. No calls overlap. Then `b` is removed. An append to `c` must reach `d`, or fail. Variant: `overlap` (the rename and the link
 start together). Control: a pause of 0.2 s lies between the two."""

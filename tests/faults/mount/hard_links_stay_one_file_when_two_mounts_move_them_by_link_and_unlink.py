@@ -1,4 +1,3 @@
-# xfail
 """`a` and `b` are one file. One mount moves `a` to `c` by `link` and `unlink`. At the same time another mount of the site moves
 `b` to `d` in that way. Later, an append to `c` must reach `d`, or fail. Control: the moves come one after another."""
 

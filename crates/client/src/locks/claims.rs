@@ -209,7 +209,7 @@ impl Claim {
         self.enough.iter().all(|&name| cut.covers_name(name))
     }
 
-    pub(super) fn for_writes_to(mut self, session: &Session, name: &Path) -> Self {
+    pub(crate) fn for_writes_to(mut self, session: &Session, name: &Path) -> Self {
         session.0.gate.add_claimed(name.clone());
         self.passes.push(Pass(session.clone(), name.clone()));
         self
@@ -320,11 +320,6 @@ impl Session {
     /// Keeps the directories above `path` where they are, for a write that need not be alone at that name.
     pub async fn hold_dirs_above(&self, path: &Path) -> Result<Claim> {
         self.acquire(Wants::default().above(path), self.0.timeout).await
-    }
-
-    /// Keeps others from moving or removing `path`. Any number of sessions can do so at once.
-    pub async fn hold_name(&self, path: &Path) -> Result<Claim> {
-        self.acquire(Wants::default().name(path, Span::whole(false)), self.0.timeout).await
     }
 
     /// Like [`Self::put_with`], but of all sessions of the site that create a path at once, only one succeeds.

@@ -34,6 +34,10 @@ impl Hold {
     }
 }
 
+fn wants_of(names: &[(Path, Hold)]) -> Wants {
+    names.iter().fold(Wants::default(), |wants, (name, hold)| wants.name(name, hold.span()))
+}
+
 impl Session {
     /// Claims all of `names`, and gives what `look` finds at one view with all that their earlier holders wrote. It may run
     /// several times, and must read only through the reader that it is given.
@@ -56,9 +60,15 @@ impl Session {
         written: &[Path],
         look: impl Fn(Reader) -> F,
     ) -> Result<(Claim, T)> {
-        let wants = names.iter().fold(Wants::default(), |wants, (name, hold)| wants.name(name, hold.span()));
-        let (claim, found) = self.acquire_and_look(wants, look).await?;
+        let (claim, found) = self.acquire_and_look(wants_of(names), look).await?;
         Ok((written.iter().fold(claim, |claim, name| claim.for_writes_to(self, name)), found))
+    }
+
+    /// Likewise, for a caller that looks by itself. [`Claim::is_news`] tells whether a look beside this was late enough.
+    pub async fn claim_without_look(&self, names: &[(Path, Hold)]) -> Result<Claim> {
+        self.check_writable()?;
+        let claim = self.acquire(wants_of(names), self.0.timeout).await?;
+        Ok(names.iter().fold(claim, |claim, (name, _)| claim.for_writes_to(self, name)))
     }
 
     pub(super) async fn acquire_and_look<T, F: Future<Output = Result<T>>>(
@@ -92,6 +102,18 @@ impl Session {
 }
 
 impl Claim {
+    /// Does `work` and then ends the claim, if there is one. The outcome stands even if that has been lost.
+    pub async fn during<T>(claim: Option<Self>, work: impl Future<Output = Result<T>>) -> Result<T> {
+        match (work.await, claim) {
+            (outcome, None) => outcome,
+            (Err(error), Some(claim)) => Err(claim.give_up(error).await),
+            (Ok(done), Some(claim)) => match claim.release_acknowledged().await {
+                Ok(()) | Err(Error::LockLost) => Ok(done),
+                Err(error) => Err(error),
+            },
+        }
+    }
+
     /// Ends a claim whose holder fails with `error`. A drop would only queue the release, and the program may end next.
     pub async fn give_up(self, error: Error) -> Error {
         if !matches!(error, Error::Unavailable(_)) {

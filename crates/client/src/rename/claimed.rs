@@ -61,7 +61,7 @@ pub struct Rename {
     to: Path,
     rules: RenameRules,
     claim: Option<Claim>,
-    /// The site's one right to rename hard links. Two names that moved at once would each tell the other's old path.
+    /// That of the [links](Session::claim_links) that it moves. Two names that moved at once would each tell the other's old path.
     links: Option<Claim>,
     sent: Vec<Sent>,
     /// The old paths of all that its last attempt has moved.
@@ -187,32 +187,32 @@ impl Rename {
         kind: Relocation,
         mut each: impl FnMut(&Stat) -> Result<()>,
     ) -> Result<Option<Renamed>> {
-        let mut needs_links = false;
-        let renamed = self.attempt(kind, &mut each, &mut needs_links).await;
-        if !needs_links {
-            return renamed;
-        }
-        let wants = Wants::default().name(&Path::file("renames of hard links")?, Span::PROMPT_RESERVATION);
-        self.links = Some(self.session.acquire(wants, self.session.0.timeout).await?);
-        let renamed = self.attempt(kind, each, &mut false).await;
+        let mut linked = None;
+        let renamed = self.attempt(kind, &mut each, &mut linked).await;
+        self.links = match linked {
+            None => return renamed,
+            Some(_) if self.rules.is_dir => Some(self.session.claim_all_links().await?),
+            Some(file) => self.session.claim_links(&file).await?,
+        };
+        let renamed = self.attempt(kind, each, &mut None).await;
         if let Some(links) = self.links.take().filter(|_| !matches!(renamed, Err(Error::Unavailable(_)))) {
             _ = links.release().await;
         }
         renamed
     }
 
-    /// It writes nothing if it finds that it `needs_links`.
+    /// It writes nothing if it finds a `linked` file whose links it has not claimed.
     async fn attempt(
         &mut self,
         kind: Relocation,
         mut each: impl FnMut(&Stat) -> Result<()>,
-        needs_links: &mut bool,
+        linked: &mut Option<Stat>,
     ) -> Result<Option<Renamed>> {
         let (ahead, session, mut first, mut sources) = (self.ahead.take(), &self.session, None, Vec::new());
         let check = || async { if kind == Relocation::Rename { self.check_ends().await } else { Ok(()) } };
         let note = |stat: &Stat| {
             if self.links.is_none() && stat.ties.names().iter().any(|name| name.below(&self.from).is_none()) {
-                *needs_links = true;
+                *linked = Some(stat.clone());
                 return Err(unexpected());
             }
             first.get_or_insert_with(|| stat.clone());
@@ -231,7 +231,7 @@ impl Rename {
             _ => Box::pin(session.start_relocating(check(), None, ends, kind, note)).await,
         };
         let outcome = match started {
-            _ if *needs_links => return Ok(None),
+            _ if linked.is_some() => return Ok(None),
             Ok(None) => return Ok(None),
             Ok(Some(pending)) => {
                 let key = pending.key();

@@ -26,11 +26,6 @@ pub(super) async fn if_prompt<T>(call: impl Future<Output = Result<T>>) -> Optio
 }
 
 impl Session {
-    /// Waits for the renames of `path`, and of the directories above it, that other sessions have under way.
-    pub async fn outwait_renames(&self, path: &Path) -> Result<()> {
-        futures::try_join!(self.outwait_moves(path, false), self.outwait_moves_above(path)).map(drop)
-    }
-
     async fn outwait_moves_above(&self, path: &Path) -> Result<bool> {
         let above: Vec<_> = path::ancestors(path.as_bytes()).filter_map(|dir| Path::file(dir).ok()).collect();
         let waits: Vec<_> = above.iter().map(|dir| self.outwait_moves(dir, false)).collect();

@@ -34,9 +34,9 @@ pub const ROOT: u64 = 1;
 
 pub enum Link {
     Named,
-    /// This mount removed or replaced it.
+    /// This mount removed or replaced its file's last name.
     Unlinked(Scratch),
-    /// Someone else did. It may live on under another name, so writes to it must fail, not vanish.
+    /// It has lost its names otherwise. It may live on under another name, so writes to it must fail, not vanish.
     Stale,
 }
 
@@ -50,6 +50,8 @@ pub struct Inode {
     pub has_had_linked_names: bool,
     /// It has got linked names in the middle of its writes, and its first name may be the only one that has them all.
     pub is_uneven: bool,
+    /// The site had other names of its file, when this mount was last about to remove one.
+    pub lives_on: bool,
     /// When this mount last linked it.
     pub linked_at: Option<Time>,
     /// How many of its names this mount has removed since there were too many to list.
@@ -80,6 +82,7 @@ impl Inode {
             linked_names: Vec::new(),
             has_had_linked_names: false,
             is_uneven: false,
+            lives_on: false,
             linked_at: None,
             unlinked: 0,
             taken: Vec::new(),

@@ -93,6 +93,27 @@ impl Inodes {
         })
     }
 
+    /// Likewise for a file that was found there.
+    pub fn number_of(&mut self, file: &Stat) -> u64 {
+        match self.at(&file.path) {
+            Some(ino) => ino,
+            None => self.number_of_link(file).unwrap_or_else(|| self.number(&file.path)),
+        }
+    }
+
+    /// A hard link keeps the number of the name by which it was first known. The next file there gets another.
+    fn number_of_link(&mut self, file: &Stat) -> Option<u64> {
+        let shared = Slot::of_link(file)?;
+        let is_same = |it: &Stat| it.is_akin_to(file) && it.ties.branch == file.ties.branch;
+        let known = file.ties.names().iter().find(|name| self.stat_at(name).is_some_and(is_same));
+        known.and_then(|name| self.at(name)).or(self.numbers.given_to(shared)).or_else(|| {
+            let own = self.slot(&file.path);
+            let number = self.free_number(own);
+            self.numbers.moved(number, own, shared);
+            Some(number)
+        })
+    }
+
     fn slot(&mut self, path: &Path) -> Slot {
         let (mut dir, mut unknown) = (parent_of(path), Vec::new());
         let mut number = loop {
@@ -120,7 +141,8 @@ impl Inodes {
     pub fn remember(&mut self, stat: &Stat) -> (u64, &mut Inode) {
         let ino = self.at(&stat.path).unwrap_or_else(|| {
             let slot = self.slot(&stat.path);
-            let ino = self.free_number(slot);
+            let linked = self.number_of_link(stat).filter(|number| !self.by_number.contains_key(number));
+            let ino = linked.unwrap_or_else(|| self.free_number(slot));
             self.by_path.insert(stat.path.clone(), ino);
             self.by_number.insert(ino, Inode::new(stat.clone(), slot));
             ino
@@ -188,7 +210,7 @@ impl Inodes {
         if inode.lookups == 0 && inode.open.handles() == 0 && !keeps_links {
             let Some(inode) = self.by_number.remove(&ino).filter(Inode::is_named) else { return };
             inode.names().for_each(|name| _ = self.by_path.remove(&name.path));
-            let slot = self.slot(&inode.stat.path);
+            let slot = inode.names().find_map(Slot::of_link).unwrap_or_else(|| self.slot(&inode.stat.path));
             self.numbers.moved(ino, inode.slot, slot);
         }
     }
@@ -282,6 +304,9 @@ impl Inodes {
             inode.unlinked += u32::from(has_too_many);
         }
         self.detach(path, |inode| {
+            if inode.lives_on {
+                return Link::Stale;
+            }
             // The bytes that it lacks can no longer be fetched, and must not read as zeros.
             inode.open.version.take_if(|version| version.stat.size < inode.stat.size);
             Link::Unlinked(Scratch::over(inode.stat.size))
@@ -307,7 +332,7 @@ impl Inodes {
             nearby.filter_map(|(path, &ino)| Some((ino, path.clone(), target(path)?))).collect();
         for (ino, old, path) in moves {
             let Some(inode) = self.by_number.get_mut(&ino) else { continue };
-            if inode.linked_names.is_empty() {
+            if inode.linked_names.is_empty() && inode.stat.ties.names().is_empty() {
                 inode.writes.note_carried();
             }
             let tenant = inode.dir.anchor.take().and_then(|anchor| Some((target(&anchor.tenant?.0)?, key)));

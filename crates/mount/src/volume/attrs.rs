@@ -1,12 +1,14 @@
 //! Reading and changing a file's size, mode and mtime.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use fuser::{AccessFlags, Errno, TimeOrNow};
-use plait_client::{Kind, Stat};
+use plait_client::{Hold, Kind, Stat};
 use plait_model::byte_mask::ByteMask;
 use plait_model::{OrderKey, limits};
 
+use super::names::ChangeClaim;
 use super::writes::Intent;
 use super::{Node, OpenFile, Volume};
 use crate::backlog::Edit;
@@ -124,31 +126,36 @@ impl Volume {
         self.permit(&stat, access)
     }
 
-    pub async fn setattr(&self, ino: u64, changes: Changes) -> Result<Node> {
+    pub async fn setattr(self: &Arc<Self>, ino: u64, changes: Changes) -> Result<Node> {
         let _pin = self.pin(ino).await;
-        let node = if changes.is_write { self.node(ino).await? } else { self.node_to_change(ino).await? };
+        let claim = match changes.is_write {
+            true => ChangeClaim::default(),
+            false => self.claim_to_change(ino, Hold::Shared, false).await?,
+        };
+        let node = self.node(ino).await?;
         if changes.size.is_some() && !changes.is_write {
             // An open file has shown its rights.
             self.permit(&node.stat, AccessFlags::W_OK)?;
         }
-        let stat = self.change(&node, changes).await?;
+        let stat = self.change(&node, changes, claim).await?;
         Ok(Node { stat, ..node })
     }
 
-    /// A change must sort after those that other mounts have made, and would be void if one has replaced the file.
-    pub(super) async fn node_to_change(&self, ino: u64) -> Result<Node> {
-        let is_open = self.state.lock().inodes.get(ino)?.open.writers() > 0;
-        if let Some(path) = self.path_of(ino)?.filter(|_| !is_open) {
-            self.catch_up_to_change(&path).await?;
-            self.check_linked_names(ino, false).await?;
-        } else if !self.is_unsaved(ino) {
+    /// The inode with all that other mounts have closed.
+    pub(super) async fn current_node(&self, ino: u64) -> Result<Node> {
+        if !self.is_unsaved(ino) {
             self.catch_up_names(ino).await?;
         }
         self.node(ino).await
     }
 
     /// Waits for the acknowledgement, unless it [is a write](Changes::is_write).
-    pub(in crate::volume) async fn change(&self, node: &Node, changes: Changes) -> Result<Stat> {
+    pub(in crate::volume) async fn change(
+        &self,
+        node: &Node,
+        changes: Changes,
+        claim: ChangeClaim,
+    ) -> Result<Stat> {
         let (is_write, mut is_queued) = (changes.is_write, false);
         ensure(changes.size.is_none_or(|size| size <= limits::FILE), Errno::EFBIG)?;
         let empties = changes.size == Some(0);
@@ -197,7 +204,8 @@ impl Volume {
         }
         drop(turn);
         futures::future::try_join_all(outcomes).await?;
-        futures::future::try_join_all(changed.iter().map(|path| self.announce(path))).await?;
+        let announcing = futures::future::try_join_all(changed.iter().map(|path| self.announce(path)));
+        futures::try_join!(self.release_changed(node.ino, claim), announcing)?;
         if is_queued && !is_write {
             let written = self.state.lock().inodes.get(node.ino)?.writes.written();
             // In the same round trip, this leaves nothing to do for a `close` that follows.
@@ -210,14 +218,14 @@ impl Volume {
 
 impl OpenFile {
     /// Makes the file at least `end` long, unless it `keeps_size`. No room is set aside, but there must be enough now.
-    pub async fn allocate(&self, end: u64, keeps_size: bool) -> Result<()> {
+    pub async fn allocate(self: &Arc<Self>, end: u64, keeps_size: bool) -> Result<()> {
         /// Less is not worth asking the site about.
         const SIZABLE: u64 = 1 << 20;
         let (volume, ino) = (&self.volume, self.ino);
         ensure(end <= limits::FILE, Errno::EFBIG)?;
         let size = {
             let _pin = volume.pin(ino).await;
-            volume.node_to_change(ino).await?.stat.size
+            volume.current_node(ino).await?.stat.size
         };
         let more = end.saturating_sub(size);
         ensure(more < SIZABLE || more <= volume.space().await?.available, Errno::ENOSPC)?;

@@ -285,8 +285,7 @@ impl Volume {
             let file = turn_of(target);
             let turn = volume.locks.files.take(&file).await;
             volume.write_back_all().await;
-            let last = volume.drain().await;
-            _ = volume.state.lock().inodes.get(target.1).map(|inode| inode.writes.hand_over(last));
+            futures::join!(volume.drain(), volume.sync_written_files());
             let keys = volume.locks.change(target, change);
             let unlocked = volume.give_back(keys).await;
             drop(turn);

@@ -1,5 +1,7 @@
 //! Who owns a file. The mount's user does, unless the mount lets others in and the file's metadata names another.
 
+use std::sync::Arc;
+
 use fuser::Errno;
 use plait_client::Stat;
 
@@ -59,13 +61,13 @@ impl Volume {
             return ensure(mounter.uid == 0 || from(mounter) == mounter, Errno::EPERM);
         }
         let _pin = self.pin(ino).await;
-        let stat = self.node_to_change(ino).await?.stat;
+        let stat = self.current_node(ino).await?.stat;
         self.ownership.give(&stat, from(self.ownership.of(&stat)), changes);
         Ok(())
     }
 
     /// Gives what has just been made to its maker. If it `is_open`, its `close` waits for that.
-    pub async fn give_to(&self, maker: User, node: Node, is_open: bool) -> Result<Node> {
+    pub async fn give_to(self: &Arc<Self>, maker: User, node: Node, is_open: bool) -> Result<Node> {
         let mut changes = Changes { is_write: is_open, ..Changes::default() };
         if self.ownership.is_shared {
             self.ownership.give(&node.stat, maker, &mut changes);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{AccessFlags, Errno, XattrFlags};
-use plait_client::Error;
+use plait_client::{Error, Hold};
 use plait_model::limits;
 use plait_model::xattr::{NAMESPACE, decode, encode, key_of};
 
@@ -58,7 +58,7 @@ impl Volume {
 
     /// Removes it if there is no `value`.
     pub async fn set_xattr(
-        &self,
+        self: &Arc<Self>,
         ino: u64,
         name: &OsStr,
         value: Option<&[u8]>,
@@ -67,7 +67,8 @@ impl Volume {
         let key = key_of(name).filter(|_| ino != ROOT).ok_or(Errno::ENOTSUP)?;
         ensure(key != OWNER, Errno::EPERM)?;
         let _pin = self.pin(ino).await;
-        let node = self.node_to_change(ino).await?;
+        let claim = self.claim_to_change(ino, Hold::Loose, false).await?;
+        let node = self.node(ino).await?;
         self.permit(&node.stat, AccessFlags::W_OK)?;
         let (meta, value) = (&node.stat.meta, value.map(encode));
         if meta.contains_key(key) {
@@ -80,7 +81,7 @@ impl Volume {
             meta.iter().filter(|(other, _)| *other != key).map(|(key, value)| key.len() + value.len());
         let fits = |value: &String| others.sum::<usize>() + key.len() + value.len() <= limits::META;
         ensure(value.as_ref().is_none_or(fits), Errno::ENOSPC)?;
-        self.change(&node, Changes { meta: [(key.into(), value)].into(), ..Changes::default() })
+        self.change(&node, Changes { meta: [(key.into(), value)].into(), ..Changes::default() }, claim)
             .await
             .map(drop)
     }

@@ -12,8 +12,8 @@ mod shifts;
 mod size;
 mod write;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use plait_model::OrderKey;
@@ -47,6 +47,8 @@ pub struct Files {
     /// For each inode, to prove the kernel's size.
     proofs: Turns,
     resizings: Resizings,
+    /// The open files that have been written through, by address.
+    writers: Mutex<FxHashMap<usize, Weak<OpenFile>>>,
     held: HeldAppend,
     page_reads: PageReads,
     streams: Arc<Streams>,
@@ -61,6 +63,7 @@ impl Files {
             writing_back: Default::default(),
             proofs: Turns::default(),
             resizings: Resizings::default(),
+            writers: Mutex::default(),
             held: HeldAppend::default(),
             page_reads: PageReads::default(),
             streams: Arc::new(streams),
@@ -107,6 +110,10 @@ pub struct OpenFile {
 }
 
 impl OpenFile {
+    fn address(&self) -> usize {
+        std::ptr::from_ref(self).addr()
+    }
+
     /// A request has come through it, so the kernel has finished opening it.
     pub fn note_request(&self) {
         *self.emptier.lock() = None;
@@ -132,6 +139,7 @@ impl OpenFile {
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
+        self.volume.files.writers.lock().remove(&self.address());
         let State { inodes, files: FileState { pages }, .. } = &mut *self.volume.state.lock();
         let Ok(inode) = inodes.get(self.ino) else { return };
         inode.open.drop_handle(self.writes);

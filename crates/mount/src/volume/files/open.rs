@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fuser::{AccessFlags, Errno};
 use parking_lot::Mutex;
-use plait_client::{Attrs, Kind, Path};
+use plait_client::{Attrs, Hold, Kind, Path};
 use rustix::fs::OFlags;
 
 use crate::aliases;
@@ -14,6 +14,7 @@ use crate::backlog::{Edit, Witness};
 use crate::errors::{Result, ensure};
 use crate::inodes::{Inode, Link};
 use crate::predict::UNSTAMPED;
+use crate::volume::names::ChangeClaim;
 use crate::volume::writes::Intent;
 use crate::volume::{Node, OpenFile, Volume};
 use crate::writes::Rests;
@@ -125,19 +126,20 @@ impl Volume {
     pub async fn open(self: Arc<Self>, ino: u64, flags: OFlags, is_last_try: bool) -> Result<OpenFile> {
         let _pin = self.pin(ino).await;
         let (access, truncates) = (access_of(flags), flags.contains(OFlags::TRUNC));
-        if let Some(path) = self.path_of(ino)?.filter(|_| self.names.is_close_to_open() && !is_last_try) {
+        let path = self.path_of(ino)?.filter(|_| self.names.is_close_to_open() && !is_last_try);
+        let claim = match truncates {
+            true => self.claim_to_change(ino, Hold::Shared, true).await?,
+            false => ChangeClaim::default(),
+        };
+        if let Some(path) = path {
             let fetch = async {
                 self.node(ino).await?;
-                if truncates || access == AccessFlags::W_OK {
-                    Ok(())
-                } else {
-                    self.with_version(ino, |_, _| ()).await
-                }
+                if access == AccessFlags::W_OK { Ok(()) } else { self.with_version(ino, |_, _| ()).await }
             };
-            if truncates || access.contains(AccessFlags::W_OK) {
-                self.catch_up_to_change(&path).await?;
-            } else {
-                self.catch_up_unless_leased(&path, fetch).await?;
+            match access.contains(AccessFlags::W_OK) {
+                _ if truncates => {}
+                true => self.catch_up_to_change(&path).await?,
+                false => self.catch_up_unless_leased(&path, fetch).await?,
             }
             // The kernel may have found a file that was replaced before this call began.
             ensure(self.node_or_last(ino).await?.links > 0, Errno::ESTALE)?;
@@ -146,7 +148,9 @@ impl Volume {
         self.permit(&node.stat, if truncates { access | AccessFlags::W_OK } else { access })?;
         if access.contains(AccessFlags::W_OK) || truncates {
             aliases::refuse(&node.stat)?;
-            self.check_linked_names(ino, truncates).await?;
+        }
+        if access.contains(AccessFlags::W_OK) && !truncates {
+            self.check_linked_names(ino, false, None).await?;
         }
         if truncates && node.links > 0 {
             self.admit(Intent::Discard(&node.stat.path)).await?;
@@ -187,7 +191,7 @@ impl Volume {
         }
         if truncates {
             // It goes to whatever has the path, so what is put there after this call must sort above it.
-            self.announce_file(ino).await?;
+            futures::try_join!(self.release_changed(ino, claim), self.announce_file(ino))?;
             self.note_truncation(ino, 0);
         }
         Ok(file)

@@ -288,7 +288,7 @@ impl OpenFile {
     }
 
     /// Writes what a mapping has changed in these pages.
-    pub async fn write_pages(&self, request: RequestId, offset: u64, data: Vec<u8>) -> Result<()> {
+    pub async fn write_pages(self: &Arc<Self>, request: RequestId, offset: u64, data: Vec<u8>) -> Result<()> {
         // The call may be given up wherever it waits.
         let mut write_back = WriteBack { file: self, outcome: Err(Errno::EIO) };
         write_back.outcome = {
@@ -323,7 +323,7 @@ impl OpenFile {
         self.volume.with_pages(self.ino, |pages| pages.may_outlast_close |= self.writes);
     }
 
-    async fn queue_pages(&self, offset: u64, data: Vec<u8>) -> Result<()> {
+    async fn queue_pages(self: &Arc<Self>, offset: u64, data: Vec<u8>) -> Result<()> {
         let (volume, ino) = (&self.volume, self.ino);
         volume.review_losses().await?;
         let mut edits = Vec::new();

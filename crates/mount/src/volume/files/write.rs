@@ -1,15 +1,33 @@
 //! Writing through open files. A write returns once it is queued; `close` and `fsync` wait for the acknowledgement.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use fuser::Errno;
+use futures::future::join_all;
 use plait_model::limits;
 
 use crate::backlog::Edit;
 use crate::errors::{Result, ensure};
-use crate::volume::{OpenFile, State};
+use crate::inodes::Inode;
+use crate::volume::{OpenFile, State, Volume};
+
+impl Volume {
+    /// Comes before an unlock, since a lock may guard any file. A file keeps its error for its next `fsync` or `close`.
+    pub(in crate::volume) async fn sync_written_files(&self) {
+        let mut files: Vec<_> = self.files.writers.lock().values().filter_map(Weak::upgrade).collect();
+        let has_writes = |inode: &mut Inode| inode.writes.written() > inode.writes.handed_over();
+        files.retain(|file| self.state.lock().inodes.get(file.ino).is_ok_and(has_writes));
+        join_all(files.iter().map(|file| file.sync())).await;
+    }
+}
 
 impl OpenFile {
+    /// Comes before each change through it.
+    fn note_writer(self: &Arc<Self>) {
+        self.volume.files.writers.lock().entry(self.address()).or_insert_with(|| Arc::downgrade(self));
+    }
+
     /// The edits for one write at `offset`, or at the end. An append stays whole.
     pub fn edits(offset: Option<u64>, data: &[u8]) -> Result<Vec<Edit>> {
         let Some(offset) = offset else { return Ok(vec![Edit::Append(data.to_vec())]) };
@@ -18,7 +36,8 @@ impl OpenFile {
         Ok(blocks.map(|(block, offset)| Edit::WriteAt(offset, block.to_vec())).collect())
     }
 
-    pub async fn write(&self, edits: Vec<Edit>) -> Result<()> {
+    pub async fn write(self: &Arc<Self>, edits: Vec<Edit>) -> Result<()> {
+        self.note_writer();
         let volume = &self.volume;
         volume.room().await;
         let shares = self.shares();
@@ -73,7 +92,8 @@ impl OpenFile {
 
     /// A writer whose next write would be refused must not cut the contents that took the place of its own.
     /// Gives the [`Changes::takeovers`](crate::volume::Changes::takeovers) of its truncation.
-    pub async fn check_truncation(&self) -> Result<Option<u64>> {
+    pub async fn check_truncation(self: &Arc<Self>) -> Result<Option<u64>> {
+        self.note_writer();
         let shares = self.shares();
         self.note_placing(&mut self.volume.state.lock(), shares)?;
         self.meet_rewrites().await?;
@@ -110,29 +130,16 @@ impl OpenFile {
     /// Saves the writes so far, and announces them, so that no rename in another mount leaves them behind.
     pub async fn sync(&self) -> Result<()> {
         let written = self.written()?;
-        let announced = self.volume.meet_renames(self.ino, written, self.volume.confirm(self.ino)).await;
-        self.check_saved(announced == Ok(true)).await.and(announced)?;
-        self.volume.state.lock().inodes.get(self.ino).map(|inode| inode.writes.hand_over(written))
+        let (volume, ino) = (&self.volume, self.ino);
+        volume
+            .hand_over(ino, written, async {
+                self.check_takeovers().await?;
+                if self.writes { volume.confirm_saved(ino, self.written()?).await } else { Ok(()) }
+            })
+            .await
     }
 
     pub(in crate::volume) fn written(&self) -> Result<u64> {
         Ok(self.volume.state.lock().inodes.get(self.ino)?.writes.written())
-    }
-
-    async fn check_saved(&self, is_confirmed: bool) -> Result<()> {
-        if !is_confirmed
-            && self
-                .volume
-                .state
-                .lock()
-                .inodes
-                .get(self.ino)
-                .map(|it| it.writes.is_amended() && it.writes.refused().is_none())?
-        {
-            self.volume.confirm(self.ino).await?;
-        }
-        self.volume.state.lock().inodes.get(self.ino)?.writes.refused().map_or(Ok(()), Err)?;
-        self.check_takeovers().await?;
-        if self.writes { self.volume.confirm_saved(self.ino, self.written()?).await } else { Ok(()) }
     }
 }

@@ -15,8 +15,8 @@ use crate::errors::{Result, errno};
 use crate::inodes::Inode;
 use crate::volume::Volume;
 
-/// How long a look-up's claim waits for its create.
-const UNUSED: Duration = Duration::from_millis(50);
+/// How long a claim waits for the request that it was made ahead of.
+pub(super) const UNUSED: Duration = Duration::from_millis(50);
 
 /// How long a new file's claim waits for its `close`. Until then no rename can miss its writes.
 const UNTIL_CLOSE: Duration = Duration::from_millis(2);

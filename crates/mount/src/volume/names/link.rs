@@ -2,12 +2,11 @@
 
 use std::ffi::OsStr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::Errno;
 use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, TryFutureExt};
-use plait_client::{Claim, Error, Path, Stat};
+use plait_client::{Claim, Error, Hold, Path, Stat};
 use plait_model::OrderKey;
 
 use crate::aliases;
@@ -15,9 +14,6 @@ use crate::errors::{Result, ensure, errno};
 use crate::inodes::Link;
 use crate::volume::writes::Intent;
 use crate::volume::{Node, Volume};
-
-/// How long a link keeps the claim of its new name, while it waits for a rename of the old.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Volume {
     /// A name that the inode still has.
@@ -46,23 +42,39 @@ impl Volume {
         }
     }
 
+    /// Claims a name of the inode, the free name `to` in `parent`, and the file's links.
+    async fn claim_link(&self, ino: u64, parent: u64, to: &Path) -> Result<Vec<Claim>> {
+        self.drop_claims_ahead(to);
+        loop {
+            let from = self.name_of(ino).await?;
+            let names = [(from.clone(), Hold::Reserved), (to.clone(), Hold::Exclusive)];
+            let claim = self.session.claim_without_look(&names).await.map_err(errno)?;
+            names.iter().for_each(|(name, _)| self.state.lock().cache.doubt(name));
+            let (occupant, source) =
+                futures::try_join!(self.find_reserved(parent, to, &claim), self.node_or_last(ino))?;
+            // The kernel tries what has the path now.
+            let is_gone = self
+                .state
+                .lock()
+                .inodes
+                .get(ino)
+                .map(|it| matches!(it.link, Link::Stale) && it.open.handles() == 0)?;
+            ensure(!is_gone, Errno::ESTALE)?;
+            if source.links > 0 && source.stat.path == from {
+                ensure(occupant.is_none(), Errno::EEXIST)?;
+                let links = self.session.claim_links(&source.stat).await.map_err(errno)?;
+                self.session.make_room_for_name(&source.stat, to).await.map_err(errno)?;
+                return Ok([claim].into_iter().chain(links).collect());
+            }
+        }
+    }
+
     /// The new name shares the stored bytes.
     pub async fn link(self: Arc<Self>, ino: u64, parent: u64, name: &OsStr) -> Result<Node> {
         let alone = self.pin_alone(&[(parent, name)], Some(ino)).await;
-        self.catch_up_inode(ino).await?;
         self.name_of(ino).await?;
         let to = self.vacancy(parent, name).await?;
-        let source = self.node_or_last(ino).await?.stat;
-        self.session.make_room_for_name(&source, &to).await.map_err(errno)?;
-        let claims = loop {
-            // A rename may have the one and wait for the other.
-            let holding = tokio::time::timeout(PATIENCE, self.session.hold_name(&source.path));
-            match futures::join!(self.claim(parent, &to), holding) {
-                (claim, Ok(held)) => break [claim?, held.map_err(errno)?],
-                (claim, Err(_)) => drop(claim?),
-            }
-            self.session.outwait_renames(&source.path).await.map_err(errno)?;
-        };
+        let claims = self.claim_link(ino, parent, &to).await?;
         self.state.lock().writes.check_open()?;
         self.drain().await;
         self.admit(Intent::Change).await?;
@@ -73,11 +85,13 @@ impl Volume {
             self.state.lock().cache.doubt_name(&to);
             let (from, key) = match copied {
                 Ok(copied) => copied,
-                Err(errno) => return join_all(claims.map(Claim::release)).map(|_| Err(errno)).await,
+                Err(errno) => {
+                    return join_all(claims.into_iter().map(Claim::release)).map(|_| Err(errno)).await;
+                }
             };
             // It now lists the new name, which a change in another mount must reach.
             self.state.lock().cache.doubt(&from);
-            let releasing = try_join_all(claims.map(Claim::release_acknowledged)).map_err(errno);
+            let releasing = try_join_all(claims.into_iter().map(Claim::release_acknowledged)).map_err(errno);
             let (.., stat) = futures::try_join!(
                 releasing,
                 self.announce_entry(&to),

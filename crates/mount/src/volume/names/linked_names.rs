@@ -2,10 +2,11 @@
 //!
 //! The mount makes them one inode, and a change is one operation on all its names. A name that has missed one, because
 //! the writer did not know of it, is caught up by the next mount that changes the file, saves it or removes a name.
+//! That takes the [claim of its links](plait_client::Session::claim_links), which a caller that has it passes as `links`.
 
 use fuser::Errno;
 use futures::future::try_join_all;
-use plait_client::{Path, Stat, are_all_names, are_level};
+use plait_client::{Claim, Path, Stat, are_all_names, are_level};
 use plait_model::ties::Relisting;
 
 use crate::backlog::Seq;
@@ -18,8 +19,13 @@ const ATTEMPTS: usize = 4;
 
 impl Volume {
     /// Comes before a change, which goes to all names that the inode has. Gives it those that are one file with it.
-    pub(in crate::volume) async fn check_linked_names(&self, ino: u64, empties: bool) -> Result<()> {
-        self.gather_linked_names(ino, empties, |names| {
+    pub(in crate::volume) async fn check_linked_names(
+        &self,
+        ino: u64,
+        empties: bool,
+        links: Option<&Claim>,
+    ) -> Result<()> {
+        self.gather_linked_names(ino, empties, links, |names| {
             if are_all_names(names, self.state.lock().inodes.get(ino)?.unlinked) {
                 return Ok(());
             }
@@ -34,7 +40,7 @@ impl Volume {
 
     /// Follows writes, which have missed the names that others have given the file since it was opened.
     pub(in crate::volume) async fn reach_new_linked_names(&self, ino: u64) -> Result<()> {
-        let gathering = self.gather_linked_names(ino, false, |names| {
+        let gathering = self.gather_linked_names(ino, false, None, |names| {
             names.retain(|name| self.open_at(&name.path).is_none_or(|open| open == ino));
             Ok(())
         });
@@ -46,12 +52,13 @@ impl Volume {
         &self,
         ino: u64,
         empties: bool,
+        links: Option<&Claim>,
         choose: impl Fn(&mut Vec<Stat>) -> Result<()>,
     ) -> Result<()> {
         loop {
             // A write can still merge into one that has not been sent.
             let written = self.writes.progress().sent;
-            let mut names = self.level_linked_names(ino).await?;
+            let mut names = self.level_linked_names(ino, links).await?;
             choose(&mut names)?;
             if !self.add_linked_names(ino, names, empties, written).await? {
                 return Ok(());
@@ -59,30 +66,31 @@ impl Volume {
         }
     }
 
-    /// Comes before the removal of a name, which may be the only one that has all of the file's writes.
+    /// Comes before the removal of a name that is claimed and looked at. It may be the only one that has all of the file's
+    /// writes, or that its inode knows.
     pub(super) async fn hand_to_linked_names(&self, path: &Path) -> Result<()> {
-        let (ino, own, mut others) = {
+        let (ino, own) = {
             let inodes = &self.state.lock().inodes;
             let own = inodes.stat_at(path).filter(|own| !own.ties.names().is_empty());
-            let Some((ino, own)) = inodes.at(path).zip(own) else { return Ok(()) };
-            let others: Vec<_> = own.ties.names().iter().map(|name| inodes.stat_at(name).cloned()).collect();
-            (ino, own.clone(), others)
+            let Some(found) = inodes.at(path).zip(own.cloned()) else { return Ok(()) };
+            found
         };
-        let seem_level = |others: &[Option<Stat>]| {
-            let links = others.iter().flatten().filter(|other| other.is_link_of(&own));
-            let links = links.filter(|other| other.history().since == own.history().since);
-            are_level(&links.chain([&own]).cloned().collect::<Vec<_>>())
+        let paths: Vec<_> = [path].into_iter().chain(own.ties.names()).cloned().collect();
+        self.await_writes_to(&paths).await;
+        let found = self.session.latest().stat_many(&paths).await.map_err(errno)?;
+        let names: Vec<_> = found.into_iter().flatten().filter(|name| name.is_link_of(&own)).collect();
+        let is_relisted = names.first().is_none_or(|now| now.ties.names() != own.ties.names());
+        let lives_on = names.len() > 1 || is_relisted;
+        self.state.lock().inodes.get(ino)?.lives_on = lives_on;
+        let handed = if lives_on && self.open_at(path).is_some() {
+            self.reach_new_linked_names(ino).await
+        } else if is_relisted || !are_level(&names) {
+            self.level_linked_names(ino, None).await.map(drop)
+        } else {
+            Ok(())
         };
-        if !others.iter().all(|it| it.as_ref().is_some_and(|it| it.is_link_of(&own))) || !seem_level(&others)
-        {
-            others = self.session.latest().stat_many(own.ties.names()).await.map_err(errno)?;
-        }
-        if seem_level(&others) {
-            return Ok(());
-        }
         // A full site must let files go.
-        let is_full = |errno| errno == Errno::ENOSPC || errno == Errno::EDQUOT;
-        self.level_linked_names(ino).await.map(drop).or_else(|errno| ensure(is_full(errno), errno))
+        handed.or_else(|errno| ensure(errno == Errno::ENOSPC || errno == Errno::EDQUOT, errno))
     }
 
     /// Follows the removal of a name. If the file had too many to list, and this mount has removed all but one, it tells that one.
@@ -93,7 +101,7 @@ impl Volume {
         };
         let clear = async {
             let _pin = self.pin(ino).await;
-            let names = self.level_linked_names(ino).await?;
+            let names = self.level_linked_names(ino, None).await?;
             let unlinked = self.state.lock().inodes.get(ino)?.unlinked;
             let [last @ Stat { path, .. }] = &names[..] else { return Ok(()) };
             let Some(born) = last.lineage.born.filter(|_| are_all_names(&names, unlinked)) else {
@@ -111,7 +119,7 @@ impl Volume {
     }
 
     /// Finds all the names of a linked file, and catches up those that lack writes. Nothing for any other file.
-    async fn level_linked_names(&self, ino: u64) -> Result<Vec<Stat>> {
+    async fn level_linked_names(&self, ino: u64, links: Option<&Claim>) -> Result<Vec<Stat>> {
         let (mut names, mut asked) = (Vec::<Stat>::new(), Vec::new());
         for _ in 0..ATTEMPTS {
             let node = self.node_or_last(ino).await?;
@@ -119,7 +127,7 @@ impl Volume {
                 return Ok(Vec::new());
             }
             asked.extend(self.linked_names_of(ino)?);
-            if self.try_to_level(&node.stat, &mut asked, &mut names).await? {
+            if self.try_to_level(&node.stat, &mut asked, &mut names, links).await? {
                 break;
             }
         }
@@ -132,7 +140,7 @@ impl Volume {
         let (mut names, mut asked) = (Vec::new(), parted.iter().map(|name| name.path.clone()).collect());
         'names: for own in &parted {
             for _ in 0..ATTEMPTS {
-                if self.try_to_level(own, &mut asked, &mut names).await? {
+                if self.try_to_level(own, &mut asked, &mut names, None).await? {
                     break 'names;
                 } else if names.is_empty() {
                     break;
@@ -147,7 +155,13 @@ impl Volume {
 
     /// Makes `names` those of the file `own`, or none if that has left its path. True if they needed no catching up, and
     /// all were among those `asked` about, to which it adds.
-    async fn try_to_level(&self, own: &Stat, asked: &mut Vec<Path>, names: &mut Vec<Stat>) -> Result<bool> {
+    async fn try_to_level(
+        &self,
+        own: &Stat,
+        asked: &mut Vec<Path>,
+        names: &mut Vec<Stat>,
+        links: Option<&Claim>,
+    ) -> Result<bool> {
         asked.extend(own.ties.names().iter().chain([&own.path]).cloned());
         asked.extend(names.iter().map(|name| name.path.clone()));
         asked.sort_unstable();
@@ -160,10 +174,25 @@ impl Volume {
             self.state.lock().cache.doubt(&own.path);
             names.clear();
         } else if names.iter().all(|name| asked.binary_search(&name.path).is_ok()) {
-            let changed = self.session.level(&view, names).await.map_err(errno)?;
+            if are_level(names) {
+                return Ok(true);
+            }
+            let claim = match links {
+                Some(_) => None,
+                None => self.session.claim_links(&names[0]).await.map_err(errno)?,
+            };
+            let levelling = async {
+                let view = self.session.view().await?;
+                let now = view.hard_links(&own.path, asked).await?;
+                if !now.first().is_some_and(|now| is_still_linked(own, now)) {
+                    return Ok(Vec::new());
+                }
+                *names = now;
+                self.session.level(&view, names).await
+            };
+            let changed = Claim::during(claim, levelling).await.map_err(errno)?;
             changed.iter().for_each(|name| self.state.lock().cache.doubt(name));
             try_join_all(changed.iter().map(|name| self.announce(name)).collect::<Vec<_>>()).await?;
-            return Ok(changed.is_empty());
         }
         Ok(false)
     }
@@ -270,7 +299,7 @@ impl Volume {
     /// Makes the next look at the inode show what other mounts have closed under any of its names.
     pub(in crate::volume) async fn catch_up_names(&self, ino: u64) -> Result<()> {
         self.catch_up_inode(ino).await?;
-        self.check_linked_names(ino, false).await
+        self.check_linked_names(ino, false, None).await
     }
 
     /// Whether someone else has renamed one of the names of a linked file, without its last write.

@@ -183,7 +183,7 @@ impl Volume {
         for stat in children {
             let name = split(&stat.path).1;
             if name.len() <= KERNEL_NAME {
-                dir.entries.push((inodes.number(&stat.path), stat.kind, name.into()));
+                dir.entries.push((inodes.number_of(&stat), stat.kind, name.into()));
             } else {
                 dir.omitted = Some(stat.path);
             }

@@ -1,6 +1,7 @@
 //! Looking up, making, removing and moving names. Each change returns once it is acknowledged.
 
 mod bursts;
+mod changes;
 mod claims;
 mod closes;
 mod implicit;
@@ -20,8 +21,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use plait_client::{Claim, Path};
+use plait_client::{Claim, Hold, Path};
 
+pub use self::changes::ChangeClaim;
 pub use self::closes::Closes;
 pub use self::listing::OpenDir;
 use self::pins::Pins;
@@ -36,6 +38,8 @@ pub struct Names {
     claims: Mutex<BTreeMap<u64, claims::Kept>>,
     /// The names that look-ups have claimed for the creates that they expect.
     ahead: Mutex<BTreeMap<Path, (Instant, Creation, Claim)>>,
+    /// Those of changes that have found another file at their path.
+    second_tries: Mutex<BTreeMap<Path, (Instant, Hold, Claim)>>,
     bursts: bursts::Bursts,
     sweeps: sweep::Sweeps,
 }

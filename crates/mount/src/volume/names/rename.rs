@@ -54,6 +54,9 @@ impl Volume {
             self.names.bursts.note(&to, claim);
         }
         self.prepare_rename(&ends, rename.is_news()).await?;
+        if self.are_one_file(&from, &to).await? {
+            return Ok(());
+        }
 
         // Once sent it runs to its end, even if the caller gives up: the inodes must follow their files.
         let (caller, _waiting) = oneshot::channel();
@@ -129,6 +132,20 @@ impl Volume {
             })
     }
 
+    /// A rename between two names of one file does nothing. The kernel sees to that, unless it took them for two files.
+    async fn are_one_file(&self, from: &Path, to: &Path) -> Result<bool> {
+        let lists_source = |target: &Stat| target.ties.names().contains(from);
+        let is_likely = {
+            let State { cache, inodes, .. } = &*self.state.lock();
+            cache.known(to).flatten().or(inodes.stat_at(to)).is_some_and(lists_source)
+        };
+        if !is_likely {
+            return Ok(false);
+        }
+        let found = self.session.latest().stat_many([from, to]).await.map_err(errno)?;
+        Ok(matches!(&found[..], [Some(source), Some(target)] if source.is_link_of(target)))
+    }
+
     /// Comes between a rename's claim and its commit.
     async fn prepare_rename(&self, ends: &Ends, is_news: bool) -> Result<()> {
         let Ends { from: (source, from), to: (target, to), is_dir } = ends;
@@ -142,6 +159,10 @@ impl Volume {
             self.check_in_use(from)
         )?;
         self.state.lock().cache.doubt(to);
+        if is_news && self.state.lock().inodes.stat_at(to).is_none_or(|old| !old.is_dir()) {
+            // Another mount may have linked it.
+            self.look(to, |_, _| ()).await?;
+        }
         self.preserve(to).await?;
         self.state.lock().writes.check_open()?;
         self.make_explicit(&mut self.state.lock(), &dir)?;

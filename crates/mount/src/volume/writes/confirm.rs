@@ -32,6 +32,24 @@ impl State {
 }
 
 impl Volume {
+    /// Gets the writes up to `written` to all of the file's names and announces them, so that others may do with it as they
+    /// like. It fails if one was lost, or if `check` does.
+    pub(in crate::volume) async fn hand_over(
+        &self,
+        ino: u64,
+        written: u64,
+        check: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let announced = self.meet_renames(ino, written, self.confirm(ino)).await;
+        let is_due = |it: &mut Inode| it.writes.is_amended() && it.writes.refused().is_none();
+        if announced != Ok(true) && self.state.lock().inodes.get(ino).map(is_due)? {
+            self.confirm(ino).await?;
+        }
+        self.state.lock().inodes.get(ino)?.writes.refused().map_or(Ok(()), Err)?;
+        check.await.and(announced)?;
+        self.state.lock().inodes.get(ino).map(|inode| inode.writes.hand_over(written))
+    }
+
     /// Refuses the file's further writes if someone else has ended it, unless that has cost none of those so far.
     pub(in crate::volume) async fn confirm(&self, ino: u64) -> Result<()> {
         let _pin = self.pin(ino).await;
