@@ -9,9 +9,11 @@ import random
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
 from unittest import mock
 
 import pytest
+from mounts import opened
 from seeded import SEEDS, mounts_of_one_site
 
 NAMES = ["a", "b", "c", "d/a", "d/b", "e/a", "e/b"]
@@ -21,10 +23,19 @@ class Program:
     """Each method is one call."""
 
     def __init__(self, top):
-        self.top, self.file = top, None
+        self.top, self.file, self.found = top, None, None
 
     def link(self, name, new):
         os.link(self.top / name, self.top / new)
+
+    def find(self, name):
+        with contextlib.suppress(FileNotFoundError):
+            self.found = None
+            self.found = (self.top / name).open()
+
+    def link_found(self, new):
+        with self.found or contextlib.nullcontext(), opened(self.top, os.O_RDONLY) as top:
+            os.link(f"/proc/self/fd/{self.found and self.found.fileno()}", new, dst_dir_fd=top)
 
     def rename(self, name, new):
         os.rename(self.top / name, self.top / new)
@@ -134,7 +145,7 @@ def play(rng, pool, tops, local):
             if "ESTALE" in outcomes:
                 return turn
             steps, state = list(zip(numbers, calls, outcomes, strict=True)), state_of(witness)
-            longer = [[*order, *more] for order in orders for more in itertools.permutations(steps)]
+            longer = [[*order, *more] for order in orders for more in orders_of(steps)]
             orders = distinct(local, longer, state)
             # An unlock cannot report a refused write, so the `close` does.
             if not orders and "ESTALE" in [it.call("close") for it in programs]:
@@ -142,6 +153,20 @@ def play(rng, pool, tops, local):
             assert orders, f"no order of {steps} after {longer[0][: -len(steps)]} gives {state}"
     assert [state_of(top) for top in tops] == [state] * len(tops)
     return turn + 1
+
+
+def orders_of(steps):
+    """Linux finds a link's source before it locks anything, so other calls can come in between."""
+    parts = []
+    for number, (verb, *arguments), outcome in steps:
+        if verb == "link":
+            parts += [(number, ("find", arguments[0]), None), (number, ("link_found", arguments[1]), outcome)]
+        else:
+            parts.append((number, (verb, *arguments), outcome))
+    by_program = sorted(parts, key=itemgetter(0))
+    return [
+        order for order in itertools.permutations(parts) if sorted(order, key=itemgetter(0)) == by_program
+    ]
 
 
 def distinct(local, orders, state):
