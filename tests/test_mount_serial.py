@@ -1,4 +1,4 @@
-"""Mounts of one site make random calls at once. Some serial order of those must give the same on a local disk."""
+"""Mounts of one site make random calls at once. Some order of those must give the same on a local disk."""
 
 import contextlib
 import errno
@@ -114,6 +114,8 @@ def replay(top, steps):
         for number, call, outcome in steps:
             if call[0] == "open":
                 programs[number].close()
+                if outcome == "EBUSY":  # A mount that shows a file as two inodes may refuse, with no effect.
+                    continue
             if programs[number].call(*call) != outcome:
                 return None, None
         files = [top / name for name in state_of(top)] + [it.file for it in programs if it.file is not None]
