@@ -335,11 +335,18 @@ impl Oracle {
         (self.files.lost_moved_data, self.files.orphans) = (moved_data, orphans);
     }
 
-    /// Whether all of the write's blocks were freed as superseded, and a site that could not know has put it in a late file.
-    fn is_revived_blindly(&self, write: OpId) -> bool {
-        let records = self.history.ops[write].attempts.iter().flat_map(|it| &it.records);
+    /// Whether the write has blocks that were all freed as superseded, and a site that could not know has put it in a late
+    /// file. Its records must still be at another site than `flusher`.
+    fn is_revived_blindly(&self, write: OpId, flusher: SiteId) -> bool {
+        let is_only_freed = |record: &Record| {
+            let Position { lane, end, .. } = record.at;
+            !record.lost
+                && self.disks.holders(lane, &(end - 1..end)).any(|node| node.site != flusher)
+                && record.blocks().next().is_some()
+                && record.blocks().all(|it| self.disks.freed.of(it.lane).covers(&it.range()))
+        };
         self.files.renames_that_missed(write).any(|rename| self.confirmed.blindly.has(rename))
-            && records.flat_map(Record::blocks).all(|it| self.disks.freed.of(it.lane).covers(&it.range()))
+            && self.history.ops[write].attempts.iter().any(|it| it.records.iter().all(is_only_freed))
     }
 
     /// An operator has declared ranges lost, which excuses nothing that a flush still covers.
@@ -349,7 +356,7 @@ impl Oracle {
             .confirmed
             .flushed
             .iter()
-            .find(|&&(op, flusher)| !is_flushed(op, flusher) && !self.is_revived_blindly(op));
+            .find(|&&(op, flusher)| !is_flushed(op, flusher) && !self.is_revived_blindly(op, flusher));
         require_eq!(lost.map(|&(op, _)| self.history.ops[op].key), None, "flush: it was declared lost");
         drop(is_flushed);
         // Only now do the earlier writes count again that a lost one had replaced. The site may rightly have freed

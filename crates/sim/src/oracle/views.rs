@@ -41,6 +41,11 @@ impl Oracle {
                 } else if attempt.lost {
                     remnant.extend(left.map(|record| record.path.clone()));
                 } else {
+                    require!(
+                        !op.has_vanished,
+                        "refusal: {:?} shows, though its session went on without it",
+                        op.key
+                    );
                     shown.insert(id);
                 }
             }
