@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use plait_model::access::{ANY_CONTAINER, Policy};
 use plait_model::lost::UNSAVED;
-use plait_model::status::{Inventory, Placed, Status};
+use plait_model::status::{Inventory, Leftovers, Placed, Status};
 use plait_model::topology::ZoneId;
 use plait_model::{LaneId, Offset, SiteId, Topology};
 use plait_protocol::wire::client::{At, Call, Read, Value};
@@ -137,6 +137,18 @@ impl Session {
     pub async fn inventory_with(&self, site: SiteId, survey: Option<(LaneId, Offset)>) -> Result<Inventory> {
         match self.call(Call::Inventory { site, survey }).await?.value {
             Value::Inventory(inventory) => Ok(*inventory),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// What any site has outside its zones. It takes administrative credentials, and a container that is not placed.
+    pub async fn leftovers(&self, site: SiteId) -> Result<Leftovers> {
+        self.ask_leftovers(Call::Leftovers(site)).await
+    }
+
+    pub(crate) async fn ask_leftovers(&self, call: Call) -> Result<Leftovers> {
+        match self.call(call).await?.value {
+            Value::Leftovers(leftovers) => Ok(*leftovers),
             _ => Err(unexpected()),
         }
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use plait_model::lost::{Dismissal, Form, Gaps, Group, Hidden, Id, LostQuery};
 use plait_model::status::Status;
-use plait_model::topology::ZoneId;
+use plait_model::topology::{Departure, ZoneId};
 use plait_model::{Change, LaneId, LogId, Path, Time, View};
 use plait_net::tls::Peer;
 use plait_protocol::Error;
@@ -16,8 +16,11 @@ use plait_protocol::wire::client::{At, Call, Read, Value};
 
 pub use self::copy::{LostCopy, MissingBytes};
 use self::reasons::Reasons;
-use crate::port::unexpected;
+use crate::port::{Machine, unexpected};
 use crate::{Listing, Pending, Reader, Result, Session};
+
+/// The zone that has a write, or the old copies that do.
+type Source = (ZoneId, Option<Departure>);
 
 /// One session's writes to one path that do not show.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +40,7 @@ pub struct LostWrite {
     pub log: (LaneId, LogId),
     record: Path,
     pub group: Group,
-    zone: ZoneId,
+    source: Source,
     is_misplaced_file: bool,
 }
 
@@ -158,7 +161,7 @@ impl LostWrites {
                 log,
                 record,
                 group,
-                zone: self.reader.session().zone(),
+                source: self.reader.session().source(),
                 is_misplaced_file: false,
             });
         }
@@ -179,6 +182,10 @@ impl Session {
                 LostWrites::misplaced(config, self.container().as_str(), self.0.timeout).await?.map(Box::new);
         }
         Ok(lost)
+    }
+
+    fn source(&self) -> Source {
+        (self.zone(), self.port().inspect(Machine::departure))
     }
 
     async fn lost_in_its_zone(&self) -> Result<LostWrites> {
@@ -218,8 +225,11 @@ impl Session {
         if let Some(LostWrite { id, user: Some(user), .. }) = writes.iter().find(|it| !self.may_dismiss(it)) {
             return Err(Error::Denied(format!("only {user} or an administrator may dismiss {id}")));
         }
-        if let Some(config) = self.0.config.get().filter(|_| writes.iter().any(|it| it.zone != self.zone())) {
-            for session in misplaced::sessions(config, self.container().as_str(), self.0.timeout).await? {
+        if let Some(config) =
+            self.0.config.get().filter(|_| writes.iter().any(|it| it.source != self.source()))
+        {
+            for (session, _) in misplaced::sessions(config, self.container().as_str(), self.0.timeout).await?
+            {
                 session.dismiss_in_its_zone(writes).await?;
                 session.close().await?;
             }
@@ -228,7 +238,7 @@ impl Session {
     }
 
     async fn dismiss_in_its_zone(&self, writes: &[LostWrite]) -> Result<()> {
-        let writes = Vec::from_iter(writes.iter().filter(|it| it.zone == self.zone()));
+        let writes = Vec::from_iter(writes.iter().filter(|it| it.source == self.source()));
         const IN_FLIGHT: usize = 1024;
         let mut queued = VecDeque::<Pending>::new();
         for &LostWrite { ref record, group, time, id, is_misplaced_file, .. } in writes {

@@ -3,7 +3,10 @@
 //! Only the node of the [main zone](plait_model::Topology::main_zone) judges topologies. The owner gives it all that come,
 //! and passes its topology and policy on to the others as messages from themselves.
 
-use plait_model::topology::Placement;
+use std::collections::BTreeSet;
+
+use plait_model::SiteId;
+use plait_model::topology::{Placement, ZoneId};
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::wan::Demands;
 
@@ -29,6 +32,11 @@ impl Node {
     pub fn is_informed(&self) -> bool {
         let is_alone = self.cx.cluster_topology().live_sites().count() == 1;
         self.cx.is_caught_up() || (!self.cx.is_restored() && (is_alone || self.guard.has_heard_abroad()))
+    }
+
+    /// Tells the main zone's node which other zones the process has on its disk, with the site's ids there.
+    pub fn note_stored_zones(&mut self, stored: BTreeSet<(ZoneId, SiteId)>) {
+        self.guard.note_stored_zones(stored);
     }
 
     /// What it last asked of the links, by the cluster's ids of the sites.

@@ -10,7 +10,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use self::inventory::{Holdings, Inventory};
-pub use self::placed::Placed;
+pub use self::placed::{Leftovers, Placed};
 pub use self::witness::WitnessState;
 use crate::query::Voided;
 use crate::topology::MemberState;

@@ -8,7 +8,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub use self::placement::{
-    MOST_ZONES_AT_A_SITE, Membership, MembershipState, Placement, Zone, ZoneId, room_needed, usable_room,
+    Departure, MOST_ZONES_AT_A_SITE, Membership, MembershipState, Placement, Zone, ZoneId, room_needed,
+    usable_room,
 };
 use crate::wan::Wan;
 use crate::{LaneId, NodeId, Offset, SiteId, Time};
@@ -92,6 +93,13 @@ impl Site {
 }
 
 impl Topology {
+    /// On how many machines `site` keeps the lanes of `author`. The oldest site stands in for a retired one, so every lane
+    /// has a site with two copies, even if that is the only one or the others are still filling.
+    pub fn copies_due(&self, site: &Site, author: SiteId) -> usize {
+        let is_heir = || self.is_retired(author) && self.live_sites().all(|other| other.id >= site.id);
+        if author == site.id || is_heir() { 2 } else { site.remote_copies.into() }
+    }
+
     pub fn site(&self, id: SiteId) -> Option<&Site> {
         self.sites.iter().find(|site| site.id == id)
     }

@@ -10,20 +10,22 @@ use crate::shared::Shared;
 const HUNG_AFTER: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-pub fn watch(shared: Arc<Shared>) -> io::Result<()> {
-    let is_hung = |shared: &Shared| {
-        thread::sleep(LOOK_EVERY);
-        shared.store.longest_wait() > HUNG_AFTER
-    };
+/// The nodes of all zones share the disk, so they stand still together.
+pub fn watch(main: Arc<Shared>) -> io::Result<()> {
     let watch = move || {
         loop {
-            if is_hung(&shared) {
-                shared.stand_still(|| {
-                    tracing::warn!(
-                        "the disk has not answered for {HUNG_AFTER:?}: the node stands still until it does"
-                    );
-                    while is_hung(&shared) {}
-                });
+            thread::sleep(LOOK_EVERY);
+            let nodes = [vec![main.clone()], main.zones.all()].concat();
+            let is_hung = || nodes.iter().any(|node| node.store.longest_wait() > HUNG_AFTER);
+            if is_hung() {
+                let still = Vec::from_iter(nodes.iter().map(|node| node.stand_still()));
+                tracing::warn!(
+                    "the disk has not answered for {HUNG_AFTER:?}: the node stands still until it does"
+                );
+                while is_hung() {
+                    thread::sleep(LOOK_EVERY);
+                }
+                drop(still);
                 tracing::info!("the disk answers again");
             }
         }

@@ -214,10 +214,13 @@ async fn receive(
     seat: Option<Seat>,
 ) -> io::Result<()> {
     let show_main = |frame: &Frame| {
-        if let (Some(_), message @ (Message::Topology(_) | Message::Introduction(_))) =
+        if let (Some(route), message @ (Message::Topology(_) | Message::Introduction(_))) =
             (zone, frame.outline())
         {
             main.handle([Input::Peer(from, message.clone())]);
+            if let Message::Topology(update) = message {
+                main.zones.note_greeting(main.me.site, route, &update.topology);
+            }
         }
     };
     // The greeting may be the first that this process hears of the zone, or of the sender's part in it.

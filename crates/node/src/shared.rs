@@ -1,5 +1,6 @@
 //! The state machine behind one lock. Whoever brings an input also routes the outputs that it causes.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
@@ -8,7 +9,7 @@ use plait_core::{Clocks, ConnId, Footprint, Input, Node, Output, Principal, Setu
 use plait_model::access::Policy;
 use plait_model::disk::{Job, Outcome};
 use plait_model::topology::ZoneId;
-use plait_model::{Container, NodeId, ShardId};
+use plait_model::{Container, NodeId, ShardId, SiteId};
 use plait_net::tls::Identity;
 use plait_protocol::Now;
 use plait_protocol::wire::client::Reply;
@@ -227,6 +228,10 @@ impl Shared {
         self.core().is_restored
     }
 
+    pub fn note_stored_zones(&self, stored: BTreeSet<(ZoneId, SiteId)>) {
+        self.core().node.note_stored_zones(stored);
+    }
+
     pub fn link_demands(&self) -> Demands {
         self.core().node.link_demands()
     }
@@ -287,10 +292,9 @@ impl Shared {
         })
     }
 
-    /// Lets nothing into or out of the node during `wait`.
-    pub fn stand_still(&self, wait: impl FnOnce()) {
-        let _core = self.core();
-        wait();
+    /// Lets nothing into or out of the node until the result is dropped.
+    pub fn stand_still(&self) -> impl Sized {
+        self.core()
     }
 
     /// Sends nothing more, and lets the replicas write a last checkpoint.

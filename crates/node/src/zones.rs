@@ -3,7 +3,7 @@
 //! They share its port, threads, key, audit log and space limit, and each has a data directory inside its own. They
 //! start and stop as its topology says, and get that and its policy from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use plait_core::Input;
 use plait_model::topology::MembershipState::{self, Closed, Left, Wiped};
-use plait_model::topology::ZoneId;
+use plait_model::topology::{Departure, ZoneId};
 use plait_model::{NodeId, SiteId, Topology};
 use plait_protocol::wire::ZoneRoute;
 use plait_protocol::wire::access::Notice;
@@ -39,6 +39,8 @@ type Running = BTreeMap<(ZoneId, SiteId), (Arc<Shared>, bool)>;
 #[derive(Default)]
 pub struct Zones {
     running: watch::Sender<Running>,
+    /// The old copies that its neighbours serve. It takes its part in those, so that they outlast new machines.
+    served: Mutex<BTreeSet<(ZoneId, SiteId)>>,
     /// Wakes the thread that starts and stops them.
     changes: Mutex<Option<mpsc::SyncSender<()>>>,
 }
@@ -84,20 +86,31 @@ impl Zones {
             ];
             node.handle(news.map(|message| Input::Peer(node.me, message)));
         }
+        self.wake();
+    }
+
+    fn wake(&self) {
         self.changes.lock().iter().for_each(|changes| _ = changes.try_send(()));
+    }
+
+    /// A node that has caught up in its zone has sent this topology. One that keeps old copies alone never does.
+    pub fn note_greeting(&self, here: SiteId, route: ZoneRoute, theirs: &Topology) {
+        let has_left = theirs.membership(route.zone, route.from, here).is_some_and(|it| it.state == Left);
+        if has_left && self.served.lock().insert((route.zone, route.from)) {
+            self.wake();
+        }
     }
 
     /// The node for a session, unless that is the main one. Each sends away the sessions that are not its own.
     pub fn for_session(&self, main: &Shared, hello: &Hello) -> Option<Arc<Shared>> {
         let topology = main.router.topology.borrow().clone();
-        let zone = match hello.zone {
-            ZoneChoice::Named(zone) => zone,
-            _ => topology.zone_of(hello.container.as_str()),
+        let own = |zone| Some((zone, topology.id_in(zone, main.me.site)?));
+        let key @ (zone, _) = match hello.zone {
+            ZoneChoice::Left(Departure { zone, id }) => (zone, id),
+            ZoneChoice::Named(zone) => own(zone)?,
+            _ => own(topology.zone_of(hello.container.as_str()))?,
         };
-        let is_meant = |it: &Arc<Shared>| {
-            it.zone == zone && (state(&topology, it) >= Left) == (hello.zone == ZoneChoice::Left)
-        };
-        let node = self.all().into_iter().find(is_meant)?;
+        let node = self.running.borrow().get(&key)?.0.clone();
         let is_early = main.epoch.elapsed() < REVOCATIONS_COME_IN && !main.is_caught_up();
         (!is_early || topology.sites_of(zone).count() > 1).then_some(node)
     }
@@ -167,14 +180,14 @@ fn adjust(process: &Process, main: &Arc<Shared>) -> Result<(), plait_store::Erro
     for (zone, placed) in topology.zones() {
         for (id, entry) in placed.memberships().filter(|(_, it)| it.site == here) {
             let dir = directory(process, zone, id);
+            let is_kept = || match dir.exists() {
+                true => !was_closed(process, &dir, (zone, id)),
+                false => zones.served.lock().contains(&(zone, id)),
+            };
             let started = match entry.state {
                 _ if zones.running.borrow().contains_key(&(zone, id)) => continue,
                 Wiped => Ok(None),
-                Left if !dir.exists()
-                    || (entry.left_with_proof() && was_closed(process, &dir, (zone, id))) =>
-                {
-                    Ok(None)
-                }
+                Left if entry.left_with_proof() && !is_kept() => Ok(None),
                 _ => process.start_placed(main, (zone, id), &dir, &topology).map(Some),
             };
             match started {
@@ -195,6 +208,8 @@ fn adjust(process: &Process, main: &Arc<Shared>) -> Result<(), plait_store::Erro
             }
         }
     }
+    let all = topology.zones().flat_map(|(zone, it)| it.memberships().map(move |(id, _)| (zone, id)));
+    main.note_stored_zones(all.filter(|&(zone, id)| directory(process, zone, id).exists()).collect());
     Ok(())
 }
 

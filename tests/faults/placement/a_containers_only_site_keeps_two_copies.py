@@ -1,4 +1,3 @@
-# xfail
 """A file is written and flushed at Brisk, in a container that is placed at Arden and Brisk. Brisk is taken away. Later the operator sets
 `remote_copies = 1` at Arden, in a cluster whose other data is at two sites. `apply` may refuse. Arden's nodes then get new disks, one at a time,
 and `health --strict` passes before each. The file must outlast that. In the control the container is an ordinary one."""

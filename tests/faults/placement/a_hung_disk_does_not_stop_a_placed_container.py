@@ -1,4 +1,3 @@
-# xfail
 # needs root
 """A job writes to a placed container while its site is cut off. Then the disk of the node that took the write hangs: reads of its stored
 data never return. The partition heals. The other copy is sound, so the job's flush must succeed within 70 s, and the other site must show

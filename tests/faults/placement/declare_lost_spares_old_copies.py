@@ -1,4 +1,3 @@
-# xfail
 """Brisk acknowledges a large file in a placed container, and a second job there reads it and writes a marker. Arden gets the marker and a part
 of the file before the link fails. Brisk is taken away with `--force`, and its old copies have the file.
 Arden now lists a range of Brisk's lane as missing, and the operator gives that up with `declare-lost --let-in`,

@@ -1,4 +1,3 @@
-# xfail
 """Brisk has old copies of a placed container, which alone have an acknowledged file. Brisk is then added to the container again,
 and gets one more machine. Each `plait lost` at Brisk must list the file, or fail: an empty list tells the operator that
 `--delete-old-copies` destroys nothing. In the control no machine is added."""

@@ -1,4 +1,3 @@
-# xfail
 """Brisk is taken away from a container with `--force` in a partition, is added again, and is later forced away once more. Each time it has
 acknowledged a file that no other site has. `plait lost` at Brisk must have both, since `--delete-old-copies` deletes both.
 A command may refuse instead. In the control the first old copies are saved and deleted before Brisk is added again."""

@@ -1,4 +1,3 @@
-# xfail
 """Brisk has two nodes, and old copies of a placed container, which alone have an acknowledged file. The operator adds two machines.
 All four nodes are up and no disk was lost, so `plait lost` at Brisk must still give the file, in one of many tries. In the control none is added."""
 

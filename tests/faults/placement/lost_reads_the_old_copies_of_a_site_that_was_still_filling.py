@@ -1,4 +1,3 @@
-# xfail
 """Brisk is added to a container that has freed data, and copies it over a slow link. Meanwhile it acknowledges a put. The link fails, and the operator
 takes Brisk away again with `--force`. `plait lost` at Brisk must give the file. In the control Brisk has caught up before the link fails."""
 

@@ -1,4 +1,3 @@
-# xfail
 """Arden, with five nodes, has a misplaced file that only `plait lost` there gives. The two nodes that hold it are stopped for longer than
 `repair_after`, and come back with their disks. They are later drained and removed, one at a time and without `--force`. Those commands may refuse.
 `plait lost` must still give the file. In the control the two nodes are not stopped."""

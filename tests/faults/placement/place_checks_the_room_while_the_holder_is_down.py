@@ -1,4 +1,3 @@
-# xfail
 """`genomes` has 100 MiB at Arden, its only site, which is down for a moment. The operator adds Brisk, whose two nodes may hold 48 MiB each.
 `place` must refuse. In any case Brisk must still take small writes to an ordinary container afterwards. In the control Arden is up."""
 

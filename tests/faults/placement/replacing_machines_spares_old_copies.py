@@ -1,4 +1,3 @@
-# xfail
 """Brisk has old copies of a placed container, which alone have an acknowledged file. The operator replaces the two machines that have it,
 one at a time and as the manual says: add a node, `apply`, `drain --wait`, `remove` without `--force`, and delete its data directory.
 Those commands may refuse or time out. If they succeed, the file must still be on a disk of the site, and in `plait lost`.

@@ -1,4 +1,3 @@
-# xfail
 # needs root
 """Dun keeps only placed containers, and is the only site of `genomes`. All sites have gateways, and every node and link is up. The operator works at
 Arden, from where a firewall lets her reach only Arden's nodes. `retire dun` without `--force` must refuse. In the control Dun is an ordinary site.

@@ -1,4 +1,3 @@
-# xfail
 """Arden is restored to before a placement, and acknowledges a file that only `plait lost` there has. `retire arden` without `--force` must then
 refuse, or leave the file where some site gives it. In the control the file is first copied back into the container, and dismissed."""
 

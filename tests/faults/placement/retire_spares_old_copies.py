@@ -1,4 +1,3 @@
-# xfail
 """Brisk is cut off, acknowledges a file in a placed container, and is taken away with `--force`. Its old copies alone have the file.
 The link heals. `retire brisk` without `--force` must then refuse, or leave the file where some site gives it.
 In the control Brisk is still one of the container's sites when it is retired."""

@@ -106,7 +106,7 @@ impl LostWrites {
     /// Streams the copy of one of these.
     pub async fn download(&self, write: &LostWrite) -> Result<LostCopy> {
         let lost = std::iter::successors(Some(self), |it| it.rest.as_deref())
-            .find(|it| it.session().zone() == write.zone)
+            .find(|it| it.session().source() == write.source)
             .unwrap_or(self);
         let missing = MissingBytes { are_listed: reasons::tells_of_gaps(&write.why), found: Arc::default() };
         if write.is_misplaced_file {

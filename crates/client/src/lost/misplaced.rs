@@ -3,19 +3,19 @@
 //! They are ordinary files of the default zone, or of one that the site has left. No other session on the container looks there,
 //! and no other site has them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use plait_model::access::ANY_CONTAINER;
 use plait_model::lost::{Form, Group, Id};
 use plait_model::status::{Placed, Status};
-use plait_model::topology::{MembershipState, ZoneId};
+use plait_model::topology::ZoneId;
 use plait_model::{Kind, LaneId, Time};
-use plait_protocol::wire::client::ZoneChoice;
+use plait_protocol::wire::client::{Call, ZoneChoice};
 
 use super::{LostWrite, LostWrites};
-use crate::{ClientConfig, Options, Reader, Result, Session, Stat};
+use crate::{ClientConfig, Error, Options, Reader, Result, Session, Stat};
 
-const REFUSES_IN: Duration = Duration::from_secs(3);
 const WHY: &str =
     "a node with an old disk took it before it knew of the container's placement; only this site has it";
 
@@ -39,18 +39,56 @@ pub async fn describe(reader: &Reader, stat: Stat, after: Time) -> Result<Option
         log: (LaneId(0), 0),
         record: stat.path,
         group,
-        zone: reader.session().zone(),
+        source: reader.session().source(),
         is_misplaced_file: true,
     }))
 }
 
-/// A session on the container in each place where the site may have such files.
-pub async fn sessions(config: &ClientConfig, container: &str, timeout: Duration) -> Result<Vec<Session>> {
+/// A session on the container in each place where the site may have such files. The other sites have what is there up to
+/// the time beside it.
+pub async fn sessions(
+    config: &ClientConfig,
+    container: &str,
+    timeout: Duration,
+) -> Result<Vec<(Session, Time)>> {
     let mut sessions = Vec::new();
-    for choice in [ZoneChoice::Named(ZoneId::DEFAULT), ZoneChoice::Left] {
-        sessions.extend(Session::open_if_here(config, choice, container, timeout).await?);
+    let misplaced = (ZoneChoice::Named(ZoneId::DEFAULT), 0);
+    for (choice, after) in [misplaced].into_iter().chain(old_copies(config, container, timeout).await?) {
+        sessions
+            .extend(Session::open_if_here(config, choice, container, timeout).await?.map(|it| (it, after)));
     }
     Ok(sessions)
+}
+
+/// The container's old copies that may have acknowledged writes of their own, and when the site left each.
+async fn old_copies(
+    config: &ClientConfig,
+    container: &str,
+    timeout: Duration,
+) -> Result<Vec<(ZoneChoice, Time)>> {
+    let main = Session::open(config, ANY_CONTAINER, Options { timeout, ..Options::default() }).await?;
+    let (topology, mut found) = (main.topology().await?, Vec::new());
+    let Some(site) = topology.site_named(&config.site) else { return Ok(found) };
+    for (departure, entry) in Vec::from_iter(topology.departures(site.id)) {
+        if departure.zone != topology.zone_of(container) {
+            continue;
+        } else if entry.left_with_proof() {
+            let leftovers = main.ask_leftovers(Call::OldCopies).await?;
+            let may_keep = |node| leftovers.old_copies.get(&node).is_none_or(|it| it.contains(&departure));
+            let machines =
+                BTreeSet::from_iter(site.members().filter(|it| may_keep(it.0)).map(|it| &it.1.machine));
+            // One machine, such as one that was down when the site left, acknowledges nothing.
+            if machines.len() < 2 {
+                continue;
+            } else if !leftovers.is_kept(departure) {
+                return Err(Error::Unavailable(format!(
+                    "nodes that are down may have old copies of {container}"
+                )));
+            }
+        }
+        found.push((ZoneChoice::Left(departure), entry.left_at));
+    }
+    Ok(found)
 }
 
 impl LostWrites {
@@ -61,52 +99,34 @@ impl LostWrites {
         timeout: Duration,
     ) -> Result<Option<Self>> {
         let mut all = None;
-        for session in sessions(config, container, timeout).await? {
+        for (session, after) in sessions(config, container, timeout).await? {
             // A placed container waits for no other site, as the default zone may.
             let is_waiting = session.zone() == ZoneId::DEFAULT && session.site_is_waiting().await?;
             if !is_waiting && session.was_written().await? {
-                let lost = session.lost_in_its_zone().await?;
-                let after =
-                    if session.zone() == ZoneId::DEFAULT { 0 } else { left_at(config, container).await? };
-                all = Some(Self {
-                    files: Some((lost.reader.list("", true)?, after)),
-                    rest: all.map(Box::new),
-                    ..lost
-                });
+                all = Some(Self { rest: all.map(Box::new), ..session.lost_with_files(after).await? });
             }
         }
         Ok(all)
     }
 }
 
-async fn left_at(config: &ClientConfig, container: &str) -> Result<Time> {
-    let topology = Session::open(config, ANY_CONTAINER, Options::default()).await?.topology().await?;
-    let (zone, here) =
-        (topology.zone(topology.zone_of(container)), topology.site_named(&config.site).map(|it| it.id));
-    let left = zone
-        .into_iter()
-        .flat_map(|it| &it.sites)
-        .find(|it| Some(it.site) == here && it.state == MembershipState::Left);
-    Ok(left.map_or(0, |it| it.left_at))
-}
-
 impl Session {
-    /// Clears [`Placed::has_old_copies`] where no running node has any. It asks each, since one that was down keeps its own.
-    pub async fn find_old_copies(&self, status: &mut Status) {
-        for placed in status.placed.iter_mut().filter(|it| it.has_old_copies) {
-            let running = status.nodes.iter().filter(|node| node.up);
-            let asks = Vec::from_iter(running.map(|node| self.has_old_copies(placed, &node.address)));
-            placed.has_old_copies = futures::future::join_all(asks).await.contains(&true);
-        }
+    /// For a session outside its container's zone: the lost writes there, and the files that changed `after` that time.
+    pub async fn lost_with_files(&self, after: Time) -> Result<LostWrites> {
+        let lost = self.lost_in_its_zone().await?;
+        Ok(LostWrites { files: Some((lost.reader.list("", true)?, after)), ..lost })
     }
 
-    async fn has_old_copies(&self, placed: &Placed, address: &str) -> bool {
-        let Some((config, container)) = self.0.config.get().zip(placed.containers.first()) else {
-            return false;
-        };
-        let config = ClientConfig { nodes: vec![address.into()], ..ClientConfig::clone(config) };
-        // A node without any says so at once. One that has them alone may not answer.
-        !matches!(Self::open_if_here(&config, ZoneChoice::Left, container, REFUSES_IN).await, Ok(None))
+    /// Clears [`Placed::has_old_copies`] where no running node has any.
+    pub async fn find_old_copies(&self, status: &mut Status) {
+        if status.placed.iter().any(|it| it.has_old_copies)
+            && let Ok(leftovers) = self.ask_leftovers(Call::OldCopies).await
+        {
+            for placed in &mut status.placed {
+                placed.has_old_copies =
+                    leftovers.old_copies.values().flatten().any(|it| it.zone == placed.placement);
+            }
+        }
     }
 
     /// Those of the placed containers that have such files.

@@ -10,6 +10,7 @@ use plait_protocol::{Error, Now, ms};
 
 use super::counter::has_no_views;
 use super::gossip::Gossip;
+use super::leftovers::Searches;
 use super::policy_sync::PolicySyncs;
 use super::quota::Accounts;
 use crate::round::topologies;
@@ -33,6 +34,7 @@ enum Awaited {
 pub struct Calls {
     waiting: BTreeMap<Caller, (Awaited, Now)>,
     pub policy_syncs: PolicySyncs,
+    pub searches: Searches,
 }
 
 /// How far the lanes go that may have writes which wait for the revocations.
@@ -101,12 +103,14 @@ fn amend(
 
 impl Calls {
     pub fn is_congested(&self, conn: ConnId) -> bool {
-        !self.waiting.is_empty() && self.waiting.range(caller::all_on(conn)).nth(MOST_EACH).is_some()
+        (!self.waiting.is_empty() && self.waiting.range(caller::all_on(conn)).nth(MOST_EACH).is_some())
+            || self.searches.is_congested(conn)
     }
 
     pub fn forget(&mut self, conn: ConnId) {
         self.waiting.extract_if(caller::all_on(conn), |_, _| true).for_each(drop);
         self.policy_syncs.forget(conn);
+        self.searches.forget(conn);
     }
 
     /// Gives back a call that is for the home role.
@@ -147,6 +151,8 @@ impl Calls {
                 return Some(Call::Reconfigure(topology));
             }
             Call::PolicySync { except } => self.policy_syncs.begin(cx, caller, &except),
+            Call::Leftovers(site) => self.searches.begin(cx, caller, site, true),
+            Call::OldCopies => self.searches.begin(cx, caller, cx.me().site, false),
             Call::Usage => match cx.policy().quota(container) {
                 Some(quota) => {
                     let ticket = accounts.draw(cx, container);

@@ -8,6 +8,7 @@ mod client;
 mod counter;
 mod depth;
 mod gossip;
+mod leftovers;
 mod needs;
 mod placement;
 mod policy_sync;
@@ -22,7 +23,8 @@ use std::sync::Arc;
 use plait_model::access::{Counts, KeyId, Policy};
 use plait_model::disk::JobId;
 use plait_model::query::Answer;
-use plait_model::{NodeId, Time};
+use plait_model::topology::ZoneId;
+use plait_model::{NodeId, SiteId, Time};
 use plait_protocol::ms;
 use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::access::Notice;
@@ -113,6 +115,10 @@ impl Guard {
         self.gossip.has_heard_abroad
     }
 
+    pub fn note_stored_zones(&mut self, stored: BTreeSet<(ZoneId, SiteId)>) {
+        self.calls.searches.stored_zones = stored;
+    }
+
     pub fn may_read(&self, conn: ConnId) -> bool {
         self.clients.get(&conn).is_some_and(|client| client.check(Need::Read).is_ok())
     }
@@ -176,6 +182,12 @@ impl Guard {
             Notice::Canvassed { id, key, differing } => {
                 self.calls.policy_syncs.answered(from, id, key, differing.as_deref());
                 differing.inspect(|theirs| self.gossip.compared(cx, voter, from, theirs));
+            }
+            Notice::AskLeftovers { id, with_misplaced } => {
+                self.calls.searches.asked(cx, (from, id), with_misplaced)
+            }
+            Notice::Leftovers { id, old_copies, misplaced } => {
+                self.calls.searches.answered((from, id), old_copies, misplaced)
             }
             Notice::Count { container, ticket } => self.counter.request(cx, voter, from, container, ticket),
             Notice::Counted { container, ticket, count } => {
@@ -274,6 +286,7 @@ impl Guard {
         self.accounts.save(cx);
         self.depths.tick(cx.now());
         self.calls.policy_syncs.tick(cx);
+        self.calls.searches.tick(cx);
         if self.summing_up.due(cx.now(), ms(1000)) {
             self.clients.values_mut().for_each(|client| client.sum_up_denials(cx));
         }

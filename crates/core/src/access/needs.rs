@@ -44,9 +44,11 @@ pub fn of_call(call: &Call) -> Need {
         | Call::Gather
         | Call::GatherUnheld
         | Call::Status
+        | Call::OldCopies
         | Call::Topology => Need::Nothing,
         Call::Reconfigure(_)
         | Call::Inventory { .. }
+        | Call::Leftovers(_)
         | Call::StatusOf(_)
         | Call::PolicySync { .. }
         | Call::Vouch(_)

@@ -1,7 +1,7 @@
 //! Keeps each session in the zone of its container.
 
 use plait_model::access::ANY_CONTAINER;
-use plait_model::topology::ZoneId;
+use plait_model::topology::{Departure, MembershipState, ZoneId};
 use plait_model::{Change, Container};
 use plait_protocol::Error;
 use plait_protocol::wire::client::{Op, Reply, ZoneChoice};
@@ -32,8 +32,15 @@ pub fn dismissal(cx: &Context, container: &Container, choice: ZoneChoice) -> Opt
     let (topology, here) = (cx.cluster_topology(), cx.cluster_site());
     let home = topology.zone_of(container.as_str());
     let wanted = match choice {
-        ZoneChoice::Left if has_left(cx) && home == cx.zone() => return None,
-        ZoneChoice::Left => return Some(Reply::Rejected(Error::Elsewhere(topology.site_names(home)))),
+        ZoneChoice::Left(Departure { zone, id }) => {
+            let is_wiped =
+                topology.membership(zone, id, here).is_some_and(|it| it.state == MembershipState::Wiped);
+            return if is_wiped || (home != zone && container.as_str() != ANY_CONTAINER) {
+                Some(Reply::Rejected(Error::Elsewhere(topology.site_names(zone))))
+            } else {
+                (!has_left(cx) || (zone, id) != (cx.zone(), cx.me().site)).then_some(Reply::Leave)
+            };
+        }
         _ if has_left(cx) => return Some(Reply::Leave),
         ZoneChoice::Named(zone) => zone,
         ZoneChoice::Since(ZoneId::DEFAULT) if home.is_placed() => {

@@ -260,7 +260,12 @@ impl Home {
             Call::StatusOf(site) => self.cutter_calls.status(cx, voter, caller, site),
             Call::Topology => self.cutter_calls.topology(cx, voter, caller),
             // The guard answers these.
-            Call::Policy | Call::Amend(_) | Call::PolicySync { .. } | Call::Usage => {}
+            Call::Policy
+            | Call::Amend(_)
+            | Call::PolicySync { .. }
+            | Call::Usage
+            | Call::Leftovers(_)
+            | Call::OldCopies => {}
             Call::Reconfigure(topology) => self.cutter_calls.reconfigure(cx, caller, principal, topology),
         }
     }

@@ -125,7 +125,7 @@ impl Sealer {
     }
 
     fn is_alone(&self, cx: &Context) -> bool {
-        self.lane.author().site != cx.me().site && cx.site().remote_copies == 1
+        cx.copies_due(self.lane) == 1
     }
 
     /// A partner that has restarted may have lost what it confirmed while this node's disk was still syncing.

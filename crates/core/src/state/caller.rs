@@ -25,6 +25,8 @@ pub enum Purpose {
     Snapshots,
     /// A file that has been truncated.
     Truncation,
+    /// The list of containers, for those that are misplaced.
+    Containers,
 }
 
 /// A read that the node makes for itself, one at a time.
@@ -43,11 +45,5 @@ impl OwnReads {
 
     pub fn awaits(&self, id: CallId) -> bool {
         self.awaited == Some(id)
-    }
-
-    pub fn finish(&mut self, id: CallId, result: Result<Response, Error>) {
-        if self.awaits(id) {
-            self.answered = Some((id, result));
-        }
     }
 }

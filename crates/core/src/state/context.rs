@@ -64,7 +64,7 @@ pub struct Io {
     pub loopback: VecDeque<Message>,
     pub wake: Now,
     /// One for each [`Purpose`].
-    pub(super) own_reads: [OwnReads; 2],
+    pub(super) own_reads: [OwnReads; 3],
     rng: StdRng,
     last_id: u64,
 }
@@ -127,7 +127,14 @@ impl Context {
         let topology = of_zone(&whole, zone, here);
         let founders = topology.sites.iter().map(|site| site.id).filter(|_| topology.version == 1);
         let mut rng = StdRng::from_seed(setup.seed);
-        let pledged = setup.disk.pledge.unwrap_or_default();
+        let mut pledged = setup.disk.pledge.unwrap_or_default();
+        let cuts = Cuts::new(setup.disk.cut, setup.disk.elsewhere);
+        // A site that left while it was filling will never reach the others' floor, and has freed nothing by it.
+        let has_left =
+            whole.site_behind(zone, here).is_some_and(|site| whole.id_in(zone, site) != Some(here));
+        if zone.is_placed() && has_left && !cuts.known.covers(&pledged.pledge.prepared_floor) {
+            pledged.pledge = Default::default();
+        }
         let disk = DiskState::new(
             setup.disk.held,
             Compaction::new(setup.disk.compacted, pledged.intact, pledged.filled),
@@ -164,7 +171,7 @@ impl Context {
             repair_after: setup.repair_after,
             io,
             cluster,
-            cuts: Cuts::new(setup.disk.cut, setup.disk.seen, setup.disk.elsewhere),
+            cuts,
             early_demand: EarlyDemand::default(),
             disk,
             seals: Seals::default(),
@@ -332,11 +339,14 @@ impl Context {
 
     pub fn finish(&mut self, (conn, id): Caller, result: Result<Response, Error>) {
         match conn {
-            caller::OWN if self.io.own_reads[Purpose::Truncation as usize].awaits(id) => {
-                self.io.own_reads[Purpose::Truncation as usize].finish(id, result);
-                self.wake_now();
+            caller::OWN => {
+                if self.io.own_reads[Purpose::Truncation as usize].awaits(id) {
+                    self.wake_now();
+                }
+                if let Some(reads) = self.io.own_reads.iter_mut().find(|reads| reads.awaits(id)) {
+                    reads.answered = Some((id, result));
+                }
             }
-            caller::OWN => self.io.own_reads[Purpose::Snapshots as usize].finish(id, result),
             _ => {
                 if let Ok(Response { early: Some(cut), .. }) = &result {
                     self.early_demand.note_seen(conn, cut);

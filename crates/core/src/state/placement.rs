@@ -45,7 +45,12 @@ impl Context {
 
     /// On how many of this site's machines the lane should be.
     pub fn copies_due(&self, lane: LaneId) -> usize {
-        if lane.author().site == self.me.site { 2 } else { self.site().remote_copies.into() }
+        self.topology().copies_due(self.site(), lane.author().site)
+    }
+
+    /// Whether this site keeps two copies of a node's lanes.
+    pub fn is_doubled(&self, author: NodeId) -> bool {
+        self.topology().copies_due(self.site(), author.site) > 1
     }
 
     pub fn primary_of(&self, lane: LaneId) -> Option<NodeId> {

@@ -1,10 +1,12 @@
 //! Placed containers in a site's status.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
 use super::Status;
-use crate::topology::{MembershipState, ZoneId};
-use crate::{SiteId, Topology};
+use crate::topology::{Departure, ZoneId};
+use crate::{Container, NodeId, SiteId, Topology};
 
 /// Containers that share their sites.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,10 +30,25 @@ impl Placed {
             containers: zone.containers.iter().map(ToString::to_string).collect(),
             sites: topology.sites_of(id).map(|site| site.name.clone()).collect(),
             is_here: topology.id_in(id, here).is_some(),
-            has_old_copies: zone.sites.iter().any(|it| it.site == here && it.state == MembershipState::Left),
+            has_old_copies: topology.departures(here).any(|(it, _)| it.zone == id),
             status: None,
         });
         placed.collect()
+    }
+}
+
+/// What a site has of placed containers outside their zones. No other site has that, and no inventory of a zone counts it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Leftovers {
+    /// The nodes that answered, and the old copies that each keeps.
+    pub old_copies: BTreeMap<NodeId, BTreeSet<Departure>>,
+    /// The placed containers that may have misplaced files there. `None` if no node could say.
+    pub misplaced: Option<BTreeSet<Container>>,
+}
+
+impl Leftovers {
+    pub fn is_kept(&self, departure: Departure) -> bool {
+        self.old_copies.values().any(|kept| kept.contains(&departure))
     }
 }
 

@@ -85,6 +85,14 @@ pub enum MembershipState {
     Wiped,
 }
 
+/// A membership in the state [`MembershipState::Left`]. The site's old copies of it are a zone with no other site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Departure {
+    pub zone: ZoneId,
+    /// The id that the site had there.
+    pub id: SiteId,
+}
+
 impl Membership {
     pub fn has_left(&self) -> bool {
         self.state >= MembershipState::Left
@@ -154,6 +162,15 @@ impl Topology {
         self.zones().filter(move |&(id, _)| self.id_in(id, site).is_some())
     }
 
+    /// The memberships of which `site` may keep old copies.
+    pub fn departures(&self, site: SiteId) -> impl Iterator<Item = (Departure, Membership)> {
+        self.zones()
+            .flat_map(|(zone, it)| it.memberships().map(move |(id, entry)| (Departure { zone, id }, entry)))
+            .filter(move |(_, it)| {
+                it.site == site && it.state == MembershipState::Left && !self.is_retired(site)
+            })
+    }
+
     pub fn zone_of(&self, container: &str) -> ZoneId {
         self.zones().find(|(_, zone)| zone.containers.contains(container)).map_or(ZoneId::DEFAULT, |it| it.0)
     }
@@ -211,12 +228,17 @@ impl Topology {
             return self.with_only(vec![(here, here.into())]);
         }
         let mut topology = self.zone_topology(id);
-        if self
-            .zone(id)
-            .and_then(|zone| zone.sites.get(usize::from(here.0)))
-            .is_some_and(Membership::has_left)
-        {
-            topology.sites.iter_mut().for_each(|site| site.retired = site.id != here);
+        let entry = self.zone(id).and_then(|zone| zone.sites.get(usize::from(here.0)));
+        if let Some(Site { name, .. }) = entry.filter(|it| it.has_left()).and_then(|it| self.site(it.site)) {
+            for site in &mut topology.sites {
+                site.retired = site.id != here;
+                // The site may have joined again.
+                if site.id == here {
+                    site.name.clone_from(name);
+                } else if site.name == *name {
+                    site.name.insert_str(0, "later-");
+                }
+            }
             topology.ended.retain(|lane| lane.author().site != here);
         }
         topology

@@ -1,7 +1,7 @@
 //! A session stays in one zone. What it has waited for in others, it only passes on.
 
 use plait_model::Position;
-use plait_model::topology::ZoneId;
+use plait_model::topology::{Departure, ZoneId};
 
 use super::{Past, Session};
 use crate::wire::client::ZoneChoice;
@@ -10,6 +10,10 @@ impl Past {
     /// For a session that looks at this zone, wherever its container belongs.
     pub fn in_zone(zone: ZoneId) -> Self {
         Self::with_choice(ZoneChoice::Named(zone))
+    }
+
+    pub fn in_old_copies(departure: Departure) -> Self {
+        Self::with_choice(ZoneChoice::Left(departure))
     }
 
     pub fn with_choice(choice: ZoneChoice) -> Self {
@@ -28,7 +32,7 @@ impl Past {
 
     pub(super) fn enter(&mut self, zone: ZoneId) {
         match self.zone {
-            ZoneChoice::Named(_) | ZoneChoice::Left => return,
+            ZoneChoice::Named(_) | ZoneChoice::Left(_) => return,
             // Only a container that is unwritten gets placed, so there was nothing to see.
             ZoneChoice::Since(earlier) if earlier != zone => {
                 let earlier = std::mem::take(self);
@@ -46,9 +50,14 @@ impl<W> Session<W> {
         match self.past.zone {
             ZoneChoice::Any => ZoneId::DEFAULT,
             // Nothing there means anything to another site.
-            ZoneChoice::Left => ZoneId::EMPTY,
+            ZoneChoice::Left(_) => ZoneId::EMPTY,
             ZoneChoice::Since(zone) | ZoneChoice::Named(zone) => zone,
         }
+    }
+
+    /// Whose old copies it is on, if any.
+    pub fn departure(&self) -> Option<Departure> {
+        if let ZoneChoice::Left(departure) = self.past.zone { Some(departure) } else { None }
     }
 
     /// Makes later tokens name a position in another zone, in the place of those that it `covers`.

@@ -1,9 +1,11 @@
 //! Messages between nodes about the access policy, and about what containers with a quota hold.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use plait_model::access::{Counts, KeyId, Policy, Usage};
 use plait_model::cut::LaneCut;
+use plait_model::topology::Departure;
 use plait_model::{Container, LaneId};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +37,17 @@ pub enum Notice {
         id: u64,
         key: KeyId,
         differing: Option<Arc<Policy>>,
+    },
+    /// Asks for the receiver's part of its site's [`plait_model::status::Leftovers`].
+    AskLeftovers {
+        id: u64,
+        /// A second answer has those, once the index has told.
+        with_misplaced: bool,
+    },
+    Leftovers {
+        id: u64,
+        old_copies: BTreeSet<Departure>,
+        misplaced: Option<BTreeSet<Container>>,
     },
     /// Asks the cutter for a count that begins after this arrives. A node's tickets rise.
     Count {

@@ -14,8 +14,8 @@ use plait_model::page::Pages;
 use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat, Voided};
 use plait_model::retained::Claim;
 use plait_model::search::{Search, Searched};
-use plait_model::status::{Inventory, Status};
-use plait_model::topology::{Lost, ZoneId};
+use plait_model::status::{Inventory, Leftovers, Status};
+use plait_model::topology::{Departure, Lost, ZoneId};
 use plait_model::{
     Change, Container, Cut, CutName, Deps, LaneCut, LaneId, NodeId, Offset, Path, Piece, Position, ShardId,
     SiteId, Time, Topology, View,
@@ -78,8 +78,8 @@ pub enum ZoneChoice {
     Since(ZoneId),
     /// This one. If the container belongs in another, the session can only read and delete.
     Named(ZoneId),
-    /// What old disks have of the container's zone, which the site has left. It too can only read and delete.
-    Left,
+    /// The old copies of a zone that the site has left. It too can only read and delete.
+    Left(Departure),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -333,6 +333,10 @@ pub enum Call {
         /// Each also tells the containers that this lane writes from here on, and is silent until it has read that.
         survey: Option<(LaneId, Offset)>,
     },
+    /// What any site has outside its zones.
+    Leftovers(SiteId),
+    /// The same for this site, but only the old copies, and it waits for no node that is down.
+    OldCopies,
     /// The status of any site.
     StatusOf(SiteId),
     /// Passes the node's policy to all members of the cluster but these, and takes in theirs.
@@ -493,6 +497,7 @@ pub enum Value {
     },
     Status(Box<Status>),
     Inventory(Box<Inventory>),
+    Leftovers(Box<Leftovers>),
     Topology(Box<Topology>),
     Policy(Box<Policy>),
     Usage(Option<(Quota, Usage)>),

@@ -2,7 +2,7 @@
 
 use anyhow::{Error, Result};
 use plait_model::Topology;
-use plait_model::topology::{MemberState, Site};
+use plait_model::topology::{MemberState, Membership, Site, Zone};
 
 #[derive(Debug)]
 pub struct Change {
@@ -35,8 +35,12 @@ pub fn between(old: &Topology, new: &Topology) -> Result<Vec<Change>> {
         note(false, format!("wait for the rest of lane {lane} again"));
     }
     for (id, zone) in new.zones().filter(|&(id, zone)| old.zone(id) != Some(zone)) {
-        let is_moved =
-            old.zone(id).is_some_and(|was| was.lost != zone.lost || old.site_names(id) != new.site_names(id));
+        let departed = |zone: &Zone| Vec::from_iter(zone.sites.iter().copied().filter(Membership::has_left));
+        let is_moved = old.zone(id).is_some_and(|was| {
+            was.lost != zone.lost
+                || departed(was) != departed(zone)
+                || old.site_names(id) != new.site_names(id)
+        });
         note(is_moved, format!("place {} at {}", zone.names(), new.site_names(id)));
     }
     for container in old.placement.pending.iter().filter(|it| !new.zone_of(it.as_str()).is_placed()) {

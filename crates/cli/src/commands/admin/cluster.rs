@@ -257,7 +257,7 @@ impl Cluster {
         let (dir, cluster) = (self.dir.clone(), self.written().clone());
         let session = |it: &Reached| Some((cluster.site_named(&it.name)?.id, it.session.clone()));
         let sessions = self.sites.iter().filter_map(session).collect();
-        Zone { dir, id: ZoneId::DEFAULT, topology: cluster.clone(), cluster, sessions }
+        Zone { dir, id: ZoneId::DEFAULT, departure: None, topology: cluster.clone(), cluster, sessions }
     }
 
     /// The zone as the directory has it now.

@@ -130,8 +130,13 @@ impl DeclareLost {
             cluster.agreed()?;
         }
         let zone = &cluster.zone(zone).await;
-        let lost =
-            proof::loss(zone, ranges.iter().map(|range| (self.lane, range)).collect(), self.force).await?;
+        let lost = proof::loss(
+            &cluster.main(),
+            zone,
+            ranges.iter().map(|range| (self.lane, range)).collect(),
+            self.force,
+        )
+        .await?;
         let unnamed = last_views::keep(zone, &lost, self.force).await?;
         Ok((lost, unnamed))
     }
@@ -192,7 +197,8 @@ pub async fn release_unfilled(cluster: &mut Cluster, id: ZoneId) -> Result<()> {
             .filter(|(lane, range)| zone.topology.lost_at(*lane, range.start).is_none())
             .collect();
         if !listed.is_empty() {
-            let (lost, mut topology) = (proof::loss(&zone, listed, false).await?, cluster.written().clone());
+            let (lost, mut topology) =
+                (proof::loss(&cluster.main(), &zone, listed, false).await?, cluster.written().clone());
             let size = proof::size(&lost.iter().map(|it| (it.lane, it.range.clone())).collect());
             let unnamed = last_views::keep(&zone, &lost, false).await?;
             losses_of(&mut topology, id).0.extend(lost);

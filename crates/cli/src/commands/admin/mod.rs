@@ -8,6 +8,7 @@ mod everyone;
 mod history;
 mod keys;
 mod last_views;
+mod leftovers;
 mod losses;
 mod nodes;
 mod place;
@@ -190,13 +191,11 @@ impl Command {
             Self::Keys(command) => command.run().await,
             Self::Pull { place } => pull(Cluster::open(&place.dir).await?),
             Self::Drain { node, wait } => {
-                let mut cluster = Cluster::open(&node.place.dir).await?;
-                let site = nodes::set_state(&mut cluster, &node.name, MemberState::Draining).await?;
-                nodes::settle(cluster, Some(&site), &wait).await
+                nodes::drain(Cluster::open(&node.place.dir).await?, &node.name, &wait).await
             }
             Self::Undrain { node } => {
                 let mut cluster = Cluster::open(&node.place.dir).await?;
-                nodes::set_state(&mut cluster, &node.name, MemberState::Active).await.map(drop)
+                nodes::set_state(&mut cluster, &node.name, MemberState::Active).await
             }
             Self::Remove { node, force, confirm } => {
                 nodes::remove(Cluster::open(&node.place.dir).await?, &node.name, force, &confirm).await

@@ -8,73 +8,88 @@ use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use plait_client::{Error, Session};
 use plait_model::status::Status;
-use plait_model::topology::{Member, MemberState};
+use plait_model::topology::{MemberState, Site};
 use plait_model::{Cut, NodeId, SiteId, Topology};
 
 use super::cluster::Cluster;
 use super::zone::Zone;
-use super::{Confirm, Wait, proof};
+use super::{Confirm, Wait, leftovers, proof};
 use crate::show;
 
 const POLL: Duration = Duration::from_millis(500);
 /// A site must look settled in this many polls running, since nodes learn of a change one by one.
 const STEADY_POLLS: u32 = 3;
+const SETTLED: &str = "all data has its copies, and the index is complete";
 
-/// The entry of a node that takes part, and its site's name.
-fn find<'a>(topology: &'a mut Topology, name: &str) -> Result<(&'a mut Member, String)> {
+/// A node that takes part, and its site.
+fn find(topology: &Topology, name: &str) -> Result<(NodeId, Site)> {
     let id = topology
         .node_named(name)
         .with_context(|| format!("there is no node {name:?}; nodes are named SITE-K"))?;
     ensure!(topology.member(id).is_some(), "{name} has left the cluster for good");
-    let site = topology.sites.iter_mut().find(|site| site.id == id.site).expect("the node has a site");
-    let member =
-        site.nodes.iter_mut().find(|member| member.number == id.number).expect("the site has the node");
-    Ok((member, site.name.clone()))
+    Ok((id, topology.site(id.site).expect("the node has a site").clone()))
 }
 
-/// Returns the name of the node's site.
-pub async fn set_state(cluster: &mut Cluster, name: &str, state: MemberState) -> Result<String> {
+pub async fn set_state(cluster: &mut Cluster, name: &str, state: MemberState) -> Result<()> {
     let mut topology = cluster.agreed()?;
-    let (member, site) = find(&mut topology, name)?;
-    member.state = state;
+    let (id, _) = find(&topology, name)?;
+    let members =
+        topology.sites.iter_mut().filter(|site| site.id == id.site).flat_map(|site| &mut site.nodes);
+    members.filter(|member| member.number == id.number).for_each(|member| member.state = state);
     cluster.change(topology).await?;
     show::line(match state {
         MemberState::Active => format!("{name} is active"),
         MemberState::Draining => format!("{name} is draining"),
         MemberState::Removed => format!("{name} is removed; stop its process and delete its folder"),
-    })?;
-    Ok(site)
+    })
+}
+
+pub async fn drain(mut cluster: Cluster, name: &str, wait: &Wait) -> Result<()> {
+    set_state(&mut cluster, name, MemberState::Draining).await?;
+    if !wait.wait {
+        return Ok(());
+    }
+    let (node, site) = find(cluster.written(), name)?;
+    let (main, zones) = (cluster.main(), leftovers::zones_of(&cluster, &site, node).await?);
+    await_zones(cluster, &zones, Some(&site.name), wait).await?;
+    leftovers::check_node(&main, &site, node)
+        .await
+        .with_context(|| format!("{name} cannot be removed yet"))?;
+    show::line(SETTLED)
 }
 
 pub async fn remove(mut cluster: Cluster, name: &str, force: bool, confirm: &Confirm) -> Result<()> {
-    let mut topology = cluster.agreed()?;
-    let (_, site) = find(&mut topology, name)?;
-    let node = topology.node_named(name).expect("it has been found");
-    let zones = if force { Vec::new() } else { cluster.zones(Some(&site)).await };
+    let (node, site) = find(&cluster.agreed()?, name)?;
+    let refusal = || format!("will not remove {name} without --force");
+    let zones = match force {
+        true => Vec::new(),
+        false => leftovers::zones_of(&cluster, &site, node).await.with_context(refusal)?,
+    };
     let is_dispensable = async || {
         for zone in &zones {
-            zone.blame(check_dispensable(&zone.status(zone.site(&site)?).await?, name, topology.version))?;
+            zone.blame(check_dispensable(zone, &site.name, name).await)?;
         }
         anyhow::Ok(())
     };
-    let refusal = || format!("will not remove {name} without --force");
-    if !force {
-        is_dispensable().await.with_context(refusal)?;
-    }
+    is_dispensable().await.with_context(refusal)?;
     confirm.ask(&format!("Remove {name}?"))?;
     if !force {
         is_dispensable().await.with_context(refusal)?;
+        leftovers::check_node(&cluster.main(), &site, node).await.with_context(refusal)?;
         for zone in &zones {
-            let node = NodeId { site: zone.site(&site)?.id, ..node };
+            let node = NodeId { site: zone.site(&site.name)?.id, ..node };
             zone.blame(proof::removal(zone, node).await).with_context(refusal)?;
         }
     }
-    set_state(&mut cluster, name, MemberState::Removed).await.map(drop)
+    set_state(&mut cluster, name, MemberState::Removed).await
 }
 
-fn check_dispensable(status: &Status, name: &str, version: u64) -> Result<()> {
+async fn check_dispensable(zone: &Zone, site: &str, name: &str) -> Result<()> {
+    let mut status = zone.status(zone.site(site)?).await?;
+    // Old copies lack for good what was on its way to them.
+    status.missing.retain(|gap| zone.departure.is_none() || !gap.unpublished);
     let node = status.nodes.iter().find(|node| node.name == name).context("its site does not know it yet")?;
-    match (node.up, node.state, unsettled(status, version)) {
+    match (node.up, node.state, unsettled(&status, zone.cluster.version)) {
         (false, ..) if status.missing.is_empty() => Ok(()),
         (false, ..) => {
             bail!("it is down, and may hold the only copy of what `plait status` shows as missing")
@@ -109,12 +124,18 @@ pub async fn settle(cluster: Cluster, only: Option<&str>, wait: &Wait) -> Result
 }
 
 pub async fn settle_zones(cluster: Cluster, zones: Vec<Zone>, only: Option<&str>, wait: &Wait) -> Result<()> {
-    drop(cluster);
     if !wait.wait {
         return Ok(());
     }
-    try_join_all(zones.iter().map(async |zone| zone.blame(await_copies(zone, only, wait).await))).await?;
-    show::line("all data has its copies, and the index is complete")
+    await_zones(cluster, &zones, only, wait).await?;
+    show::line(SETTLED)
+}
+
+async fn await_zones(cluster: Cluster, zones: &[Zone], only: Option<&str>, wait: &Wait) -> Result<()> {
+    drop(cluster);
+    try_join_all(zones.iter().map(async |zone| zone.blame(await_copies(zone, only, wait).await)))
+        .await
+        .map(drop)
 }
 
 pub async fn await_copies(zone: &Zone, only: Option<&str>, wait: &Wait) -> Result<()> {

@@ -208,7 +208,12 @@ impl Command {
         let answering = cluster.main().sessions;
         let zone = cluster.zone(id).await;
         for site in sites.difference(&present).filter_map(|&site| topology.site(site)) {
-            let holders = zone.statuses().await?;
+            let holders = zone.all_statuses().await?;
+            ensure!(
+                present.is_empty() || holders.iter().any(|it| it.publishing && !it.floor.unreached),
+                "{} was not added: no site that has the data answers, so it may not fit",
+                site.name
+            );
             room::check_running(&cluster.main().status(site).await?, site.remote_copies, &holders)
                 .with_context(|| format!("{} was not added", site.name))?;
         }

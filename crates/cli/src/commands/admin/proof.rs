@@ -10,6 +10,7 @@ use plait_model::status::{Holdings, Inventory, inventory};
 use plait_model::topology::{Lost, Site};
 use plait_model::{NodeId, SiteId, Topology};
 
+use super::leftovers;
 use super::zone::Zone;
 
 /// How long copies that are on their way may take.
@@ -74,7 +75,7 @@ pub async fn retirement(zone: &Zone, leaving: &Inventory) -> Result<()> {
     let topology = &zone.topology;
     let site @ Site { name, .. } = topology.site(leaving.site).context("it is not in the topology")?;
     if leaving.nodes.is_empty() {
-        let statuses = zone.statuses().await?;
+        let statuses = zone.all_statuses().await?;
         let is_heard = statuses.iter().flat_map(|it| &it.links).any(|it| it.site == *name && it.reachable);
         ensure!(!is_heard, "another site hears it, but its nodes do not say what they hold");
         let running = zone.running_nodes(site).await?;
@@ -130,7 +131,7 @@ pub async fn closed_inventory(zone: &Zone, site: SiteId) -> Result<Inventory> {
 }
 
 /// The parts of `listed` that no node has. Unless `force`, every node of every site must say so.
-pub async fn loss(zone: &Zone, listed: LaneRanges, force: bool) -> Result<Vec<Lost>> {
+pub async fn loss(main: &Zone, zone: &Zone, listed: LaneRanges, force: bool) -> Result<Vec<Lost>> {
     let (topology, began) = (&zone.topology, Instant::now());
     // A node knows that it lacks bytes only once it has sought them, which may be after the status has listed them.
     let (sites, lost, unsure) = loop {
@@ -161,5 +162,28 @@ pub async fn loss(zone: &Zone, listed: LaneRanges, force: bool) -> Result<Vec<Lo
         "{} may still serve files from a damaged copy: save what can be read, and pass --force",
         names(topology, &damaged)
     );
+    if !force {
+        for old in leftovers::old_copies_of(main, zone.id).await? {
+            old.blame(absence(&old, &lost).await)?;
+        }
+    }
     Ok(inventory::declaration(&lost, &sites))
+}
+
+/// Old copies ship nothing, so the zone waits in vain for what they have. But a declaration would take it from them too.
+async fn absence(old: &Zone, lost: &LaneRanges) -> Result<()> {
+    let sites = inventories(old, None).await?;
+    let holders = those(&sites, |holdings| lost.clone().without(&holdings.traces().collect()) != *lost);
+    ensure!(
+        holders.is_empty(),
+        "{} may hold some of that: first copy out what `plait lost` lists there",
+        names(&old.topology, &holders)
+    );
+    let silent = silent(&old.topology, &sites);
+    ensure!(
+        silent.is_empty(),
+        "{} did not answer, and may hold a copy: bring that back, remove or retire it, or pass --force",
+        names(&old.topology, &silent)
+    );
+    Ok(())
 }

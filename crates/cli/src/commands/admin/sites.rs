@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow};
 use futures::future::try_join_all;
-use plait_client::Session;
+use plait_client::{Options, Past, Session};
 use plait_model::access::Policy;
 use plait_model::status::{Status, WitnessState};
 use plait_model::topology::{Site, ZoneId};
@@ -14,7 +14,7 @@ use plait_net::deploy::Deployment;
 
 use super::cluster::{self, Cluster};
 use super::zone::Zone;
-use super::{Confirm, losses, proof};
+use super::{Confirm, leftovers, losses, proof};
 use crate::interrupt::unless_interrupted;
 use crate::remote::ANY_CONTAINER;
 use crate::show;
@@ -71,6 +71,20 @@ pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
         };
         vouch_in(dir, Some(zone), &topology.zone_topology(zone), name, connect.await, revocations.clone())
             .await?;
+    }
+    for (departure, _) in topology.departures(site.id).filter(|(_, it)| is_direct && !it.left_with_proof()) {
+        let options = Options {
+            timeout: cluster::PATIENCE,
+            past: Past::in_old_copies(departure),
+            ..Options::default()
+        };
+        let config = cluster::operator_config(dir, &site)?;
+        let vouch = async { Session::connect_with(&config, ANY_CONTAINER, options).await?.vouch().await };
+        if own.departures(site.id).any(|(it, _)| it == departure)
+            && let Err(error) = vouch.await
+        {
+            eprintln!("plait: the old copies at {name} did not take your word: {error}");
+        }
     }
     show::line(format_args!("{name} gives views"))
 }
@@ -129,22 +143,34 @@ pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
     cluster.check_delivery(&retired).await?;
     let refusal = || format!("will not retire {name} without --force");
     let is_running = async |cluster: &Cluster| {
+        let (main, site) = (cluster.main(), cluster.written().site(id).expect("it has been found"));
+        // This reaches a small site too, whose zones may all be out of reach.
+        let found = leftovers::find(&main, site).await.with_context(refusal)?;
+        let mut has_answered = !found.old_copies.is_empty();
+        if has_answered {
+            leftovers::check_site(&main, site, &found).await.with_context(refusal)?;
+        }
         // An earlier run was killed. The last check decides, and opens the site if it refuses.
         if cluster.written().closed.contains(&id) {
             return Ok(true);
         }
-        let mut has_answered = false;
         for zone in cluster.zones(Some(name)).await {
             let leaving = zone.inventory(zone.site(name)?.id).await?;
             // Only the sites of a zone can ask its nodes through gateways.
             let is_hidden = has_answered && leaving.nodes.is_empty();
             let proof = if is_hidden {
-                Err(anyhow!("its nodes do not say what they hold"))
+                Err(anyhow!(
+                    "its nodes run, but do not say what they hold: run the command where it reaches {name}"
+                ))
             } else {
                 proof::retirement(&zone, &leaving).await
             };
             zone.blame(proof).with_context(refusal)?;
-            has_answered |= !leaving.nodes.is_empty();
+            if !has_answered && !leaving.nodes.is_empty() {
+                has_answered = true;
+                let found = leftovers::find(&main, site).await.with_context(refusal)?;
+                leftovers::check_site(&main, site, &found).await.with_context(refusal)?;
+            }
         }
         anyhow::Ok(has_answered)
     };

@@ -6,17 +6,20 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use futures::TryFutureExt;
 use futures::future::{join_all, select_ok, try_join_all};
-use plait_client::{Direct, Session};
+use plait_client::{Direct, Options, Past, Session};
 use plait_model::status::{Inventory, Status};
-use plait_model::topology::{Site, ZoneId};
+use plait_model::topology::{Departure, Site, ZoneId};
 use plait_model::{LaneId, NodeId, Offset, SiteId, Topology};
 use tokio::time::timeout;
 
 use super::cluster::{PATIENCE, operator_config};
+use crate::remote::ANY_CONTAINER;
 
 pub struct Zone {
     pub dir: PathBuf,
     pub id: ZoneId,
+    /// If it is only the old copies of a site that has left.
+    pub departure: Option<Departure>,
     pub cluster: Topology,
     /// As the zone's nodes see it.
     pub topology: Topology,
@@ -32,13 +35,40 @@ impl Zone {
     /// Says which containers an error is about, if they are placed.
     pub fn blame<T>(&self, outcome: Result<T>) -> Result<T> {
         match self.cluster.zone(self.id) {
+            Some(zone) if self.departure.is_some() => outcome.with_context(|| {
+                format!(
+                    "in the old copies of {}, which `plait admin place --delete-old-copies` gives up",
+                    zone.names()
+                )
+            }),
             Some(zone) => outcome.with_context(|| format!("in {}", zone.names())),
             None => outcome,
         }
     }
 
     pub async fn session_in(&self, site: &Site, container: &str) -> Result<Session> {
-        Ok(Session::connect_in(&operator_config(&self.dir, site)?, self.id, container, PATIENCE).await?)
+        let past = self.departure.map_or(Past::in_zone(self.id), Past::in_old_copies);
+        let options = Options { timeout: PATIENCE, past, ..Options::default() };
+        Ok(Session::connect_with(&operator_config(&self.dir, site)?, container, options).await?)
+    }
+
+    /// A site's old copies, from the main zone. Only a session at that site reaches them.
+    pub async fn old_copies(&self, departure @ Departure { zone: id, id: here }: Departure) -> Zone {
+        let (dir, cluster, topology) =
+            (self.dir.clone(), self.cluster.clone(), self.cluster.of_zone(id, here));
+        let mut zone =
+            Zone { dir, id, departure: Some(departure), cluster, topology, sessions: BTreeMap::new() };
+        let site = self.cluster.site_behind(id, here).filter(|it| self.sessions.contains_key(it));
+        if let Some(site) = site.and_then(|it| self.cluster.site(it)) {
+            let session = zone.session_in(site, ANY_CONTAINER).await;
+            zone.sessions.extend(session.map(|session| (here, session)));
+        }
+        zone
+    }
+
+    /// The site's own session, or else the others, which may reach it by its gateways.
+    pub fn askers(&self, site: SiteId) -> Vec<&Session> {
+        self.sessions.get(&site).map_or_else(|| self.sessions.values().collect(), |own| vec![own])
     }
 
     /// A session at the site, or else at another that hears it, perhaps by its gateways.
@@ -61,15 +91,24 @@ impl Zone {
         Ok(try_join_all(self.sessions.values().map(Session::status)).await?)
     }
 
+    /// The same, with those that only another site reaches.
+    pub async fn all_statuses(&self) -> Result<Vec<Status>> {
+        let far = self.topology.live_sites().filter(|site| !self.sessions.contains_key(&site.id));
+        let near = self.statuses().await?;
+        let is_heard = |site: &&Site| {
+            near.iter().flat_map(|it| &it.links).any(|it| it.site == site.name && it.reachable)
+        };
+        let far = try_join_all(far.filter(is_heard).map(|site| self.status(site))).await?;
+        Ok([near, far].concat())
+    }
+
     pub async fn inventory(&self, site: SiteId) -> Result<Inventory> {
         self.inventory_with(site, None).await
     }
 
-    /// Asks through the site itself, or else through the others, which may reach it by its gateways.
     pub async fn inventory_with(&self, site: SiteId, survey: Option<(LaneId, Offset)>) -> Result<Inventory> {
-        let askers =
-            self.sessions.get(&site).map_or_else(|| self.sessions.values().collect(), |own| vec![own]);
-        let all = try_join_all(askers.iter().map(|asker| asker.inventory_with(site, survey))).await?;
+        let all =
+            try_join_all(self.askers(site).iter().map(|asker| asker.inventory_with(site, survey))).await?;
         let silent = Inventory { site, nodes: BTreeMap::new(), cut: Default::default() };
         Ok(all.into_iter().max_by_key(|inventory| inventory.nodes.len()).unwrap_or(silent))
     }

@@ -16,8 +16,7 @@ fn duties(cx: &Context) -> BTreeMap<NodeId, Vec<(Duty, Option<NodeId>)>> {
     for author in cx.topology().member_ids() {
         let local = author.site == cx.me().site;
         let Some(primary) = (if local { Some(author) } else { cx.primary_for(author) }) else { continue };
-        let doubled = local || cx.site().remote_copies > 1;
-        let partner = cx.best_partner(author, primary).filter(|_| doubled);
+        let partner = cx.best_partner(author, primary).filter(|_| cx.is_doubled(author));
         if !local {
             duties.entry(primary).or_default().push((Duty { author, second: false }, partner));
         }

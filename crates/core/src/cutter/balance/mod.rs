@@ -115,7 +115,7 @@ impl Balancer {
         self.late_lanes.late.iter().filter(|late| late.is_overdue).filter_map(|late| {
             let author = late.lane.author();
             let primary = cx.primary_for(author)?;
-            let partner = cx.best_partner(author, primary).filter(|_| cx.site().remote_copies > 1);
+            let partner = cx.best_partner(author, primary).filter(|_| cx.is_doubled(author));
             // A bulk lane is meant to give way, so its lateness proves little.
             let is_shared = !late.lane.is_bulk();
             let is_suspect =
