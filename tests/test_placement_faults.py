@@ -171,7 +171,6 @@ def test_two_restored_sites_exchange_nothing_until_they_have_the_present_placeme
     cluster.run("arden", "put", "--flush", "-", "open/later")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no fix exists: see journal/placement.md")
 def test_two_sites_restored_to_before_the_first_placement_exchange_none_of_it(cluster, tmp_path):
     with (
         restored_afterwards(cluster, "arden", tmp_path / "arden"),

@@ -10,8 +10,8 @@ use plait_model::topology::{Placement, ZoneId};
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::wan::Demands;
 
-use crate::Node;
 use crate::state::archive::Footprint;
+use crate::{Clocks, Node};
 
 impl Node {
     /// What the owner must send on every connection before any of the next outputs, if that has changed.
@@ -32,6 +32,16 @@ impl Node {
     pub fn is_informed(&self) -> bool {
         let is_alone = self.cx.cluster_topology().live_sites().count() == 1;
         self.cx.is_caught_up() || (!self.cx.is_restored() && (is_alone || self.guard.has_heard_abroad()))
+    }
+
+    /// Whether the main zone's node knows enough revocations to tell whose acts may stand. It decides that for all zones.
+    pub fn can_check(&self) -> bool {
+        self.guard.can_check(&self.cx)
+    }
+
+    /// Whether it has been paused, and has yet to compare revocations.
+    pub fn was_away(&self, clocks: Clocks) -> bool {
+        !self.guard.is_informed(clocks.now)
     }
 
     /// Tells the main zone's node which other zones the process has on its disk, with the site's ids there.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use plait_client::{Error, Session};
 use plait_model::access::ANY_CONTAINER;
+use plait_model::status::Waiting;
 use plait_model::{NodeId, Topology};
 use plait_net::config::ClientConfig;
 use plait_net::tls::Dialer;
@@ -54,7 +55,13 @@ pub fn serves(client: &ClientConfig, linked: bool) -> Result<()> {
 async fn serves_in(session: &Session, linked: bool) -> Result<()> {
     let mut status = session.status().await?;
     if let Some(waiting) = status.waiting {
-        ensure!(!linked, "{waiting}");
+        // The only site of a cluster that was copied waits for `plait admin vouch`.
+        let needs_operator = waiting == Waiting::ForPlacement
+            && (session.zone().is_placed() || session.topology().await?.live_sites().count() == 1);
+        ensure!(!linked || needs_operator, "{waiting}");
+        if needs_operator && !session.zone().is_placed() {
+            eprintln!("plait: {} gives no views: {waiting}", status.site);
+        }
         return Ok(());
     }
     session.latest().stat_many(["probe"]).await?;

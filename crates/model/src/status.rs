@@ -107,8 +107,12 @@ pub enum Waiting {
     ForData {
         bytes: u64,
     },
-    /// Its disks are copies, and may lack a change of placement.
+    /// Its disks are copies, so their topology may lack a site, a placement or a removal.
     ForPlacement,
+    /// It was vouched for, but its disks lack a part of what they have published.
+    ForLostBatches,
+    /// It was vouched for, but its disks have never caught up.
+    ForFirstData,
 }
 
 impl fmt::Display for Waiting {
@@ -120,9 +124,14 @@ impl fmt::Display for Waiting {
                  `plait admin vouch`)",
             ),
             Self::ForPlacement => f.write_str(
-                "to hear the present placement from a site that was not restored, or from all sites (if its nodes \
-                 have that, or the deployment directory does, run `plait admin vouch`)",
+                "to hear the present placement and sites from a node that was not restored, or from all other sites (its \
+                 disks are copies; if they are the newest that are left, run `plait admin vouch`)",
             ),
+            Self::ForLostBatches => f.write_str(
+                "for another site, since its disks lack data that they have published and so cannot be vouched for (if \
+                 the other sites are gone for good, run `plait admin retire`)",
+            ),
+            Self::ForFirstData => f.write_str("for a site that has the data, since its own disks are new and cannot be vouched for"),
             Self::ForNodes => f.write_str("for more of the nodes that have its data"),
             Self::ForTopology { version } => write!(f, "for version {version} of the topology"),
             Self::ForData { bytes } => write!(f, "to catch up with another site, by {bytes} bytes"),

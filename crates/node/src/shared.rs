@@ -51,6 +51,8 @@ struct Core {
     stopped: bool,
     /// It is the main node, has started from a backup, and is not [informed](Node::is_informed) yet.
     is_restored: bool,
+    /// It is the main node, and has been able to [check acts](Node::can_check) since its start.
+    has_revocations: bool,
     /// The list that is traded with the inbox.
     items: Vec<Item>,
 }
@@ -128,6 +130,7 @@ impl Shared {
             last_conn: 0,
             alarm: Now::ZERO,
             stopped: false,
+            has_revocations: false,
             items: Vec::new(),
         };
         Arc::new(Self {
@@ -220,8 +223,12 @@ impl Shared {
         self.identity.policy()
     }
 
-    pub fn is_caught_up(&self) -> bool {
-        self.core().node.published().is_some()
+    pub fn has_revocations(&self) -> bool {
+        self.core().has_revocations
+    }
+
+    pub fn was_away(&self) -> bool {
+        self.core().node.was_away(clocks(self.epoch))
     }
 
     pub fn is_restored(&self) -> bool {
@@ -400,6 +407,10 @@ impl Shared {
         }
         if core.is_restored && core.node.is_informed() {
             core.is_restored = false;
+            deferred_jobs.push(DeferredJob::InformZones);
+        }
+        if !core.has_revocations && !self.zone.is_placed() && core.node.can_check() {
+            core.has_revocations = true;
             deferred_jobs.push(DeferredJob::InformZones);
         }
         for output in core.node.outputs() {

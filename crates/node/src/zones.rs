@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use plait_core::Input;
@@ -41,6 +42,10 @@ pub struct Zones {
     running: watch::Sender<Running>,
     /// The old copies that its neighbours serve. It takes its part in those, so that they outlast new machines.
     served: Mutex<BTreeSet<(ZoneId, SiteId)>>,
+    /// They have been given a policy with the other sites' revocations.
+    have_revocations: AtomicBool,
+    /// When they had all started.
+    started: OnceLock<Instant>,
     /// Wakes the thread that starts and stops them.
     changes: Mutex<Option<mpsc::SyncSender<()>>>,
 }
@@ -73,8 +78,9 @@ impl Zones {
 
     /// Gives each the main node's present topology and policy.
     pub fn inform(&self, main: &Shared) {
-        // First, since it speaks for the other two.
-        let is_current = !main.is_restored();
+        // First, since they speak for the other two.
+        let (is_current, has_revocations) = (!main.is_restored(), main.has_revocations());
+        let notice = if has_revocations { Notice::Told } else { Notice::Policy };
         let (topology, policy) = (main.router.topology.borrow().clone(), main.policy());
         let running = self.running.borrow().clone();
         for (node, _) in running.values().filter(|it| goes_on(&topology, it)) {
@@ -82,10 +88,11 @@ impl Zones {
                 TopologyUpdate { topology: topology.clone(), is_current, ..TopologyUpdate::default() };
             let news = [
                 Message::Topology(topology_update.into()),
-                Message::Access(Notice::Policy(policy.clone()).into()),
+                Message::Access(notice(policy.clone()).into()),
             ];
             node.handle(news.map(|message| Input::Peer(node.me, message)));
         }
+        self.have_revocations.fetch_or(has_revocations, SeqCst);
         self.wake();
     }
 
@@ -111,8 +118,10 @@ impl Zones {
             _ => own(topology.zone_of(hello.container.as_str()))?,
         };
         let node = self.running.borrow().get(&key)?.0.clone();
-        let is_early = main.epoch.elapsed() < REVOCATIONS_COME_IN && !main.is_caught_up();
-        (!is_early || topology.sites_of(zone).count() > 1).then_some(node)
+        let is_early = !self.have_revocations.load(SeqCst)
+            && self.started.get().is_none_or(|at| at.elapsed() < REVOCATIONS_COME_IN);
+        let asks_another_site = topology.sites_of(zone).count() > 1 && own(zone) == Some(key);
+        (asks_another_site || !(is_early || main.was_away())).then_some(node)
     }
 
     /// The node for a connection that `from` has opened, if both are who the route says.
@@ -145,6 +154,7 @@ pub fn follow(process: Process, main: Arc<Shared>) -> anyhow::Result<()> {
     let (changes, changed) = mpsc::sync_channel(1);
     *main.zones.changes.lock() = Some(changes);
     adjust(&process, &main)?;
+    main.zones.started.get_or_init(Instant::now);
     let follow = move || {
         loop {
             _ = changed.recv_timeout(RETRY_AFTER);

@@ -1,15 +1,13 @@
-# After a true `vouch`, a site that is still filling says that flushed files do not exist
+# After a true `vouch`, a site that was still filling denied flushed files
 
 **Found by.** An independent test of the operator's tools.
 
-**How it showed.** Brisk published and flushed a file, was taken away from the container with no `--force`, and was added back. While it filled, it lost power and its link.
-`health` advised `vouch` if the disks were current, which they were. Brisk then said that the file did not exist. The manual says that an added site serves reads once it has
-caught up, and that every later session at a site sees what was published there. A site that is added for the first time likewise lists only a part of the container, and passes
-`health --strict` once the link is back. It takes a power cut in a partition. 2 of 2 runs failed, and 0 of 2 in which Brisk had caught up.
+**How it showed.** A site that was copying a container lost power and its link. Its disks were current, so the operator vouched. It then said that a flushed file did not exist.
 
-**Cause.** By reading: `vouch` in `crates/cli/src/commands/admin/sites.rs` vouches in every zone that the site knows of. `CatchUp::is_sure` in `crates/core/src/cutter/catch_up.rs` then
-ends every wait, also that of a zone in which no disk has ever caught up. So a `vouch` beside one dead node does the same, with no restart.
+**Cause.** A vouch ended every wait, also that of a zone in which no disk had ever caught up.
 
-**Fix.** Open. Not tried. Do not vouch for a site while it fills. That leaves its other containers waiting too.
+**Fix.** There it ends only the wait for the site's own absent nodes. The exceptions are a new cluster, whose topology has never changed, and a site that is known to have been wiped, for which the vouch is false. [The design](../../one-gate-for-catching-up.md).
+
+**Cost.** Such a site serves that container only once it hears a site that has it, or the others are retired.
 
 **Test.** `tests/faults/placement/a_true_vouch_lets_no_filling_site_serve.py`.

@@ -1,4 +1,3 @@
-# xfail
 """A cluster of one site is backed up whole, with each node's folder. Later Brisk is added, and a job at Arden
 flushes a file to it. Arden is then restored from that backup, and starts while the link to Brisk is down. A
 job there must find the flushed file, wait or fail, and never be told that it is missing. The control gives

@@ -1,4 +1,3 @@
-# xfail
 """Reports and drafts are flushed. While Brisk is cut off, jobs there rename the drafts over the reports, and a backup
 is taken. Brisk then loses its disks and refills, and a user deletes the drafts, whose bytes are freed. Later Brisk is
 cut off again and gets one node's backup beside two empty disks, and the operator vouches for it. Once the link is back,

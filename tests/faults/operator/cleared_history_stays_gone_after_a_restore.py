@@ -1,4 +1,3 @@
-# xfail
 """A file is deleted, and an administrator clears its history. After the window no site can read it. Then Arden is
 restored from a backup that was taken before the clearing, with Brisk in reach. A reader at Arden asks for the old
 version again and again while the site starts. No read may give it. With `control`, Arden only restarts."""

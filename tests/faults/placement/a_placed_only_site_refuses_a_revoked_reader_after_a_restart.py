@@ -1,4 +1,3 @@
-# xfail
 """Dun keeps only placed containers, and is the only site of `genomes`. It is down while Kim is revoked. It then starts, with every link up.
 Kim, who has kept trying, must not read a file. It is a race, so the case repeats it.
 In the control Dun is an ordinary site."""

@@ -1,4 +1,3 @@
-# xfail
 """Arden is the only site of `genomes`. It is down while an administrator is revoked, and starts again cut off. She then sets a quota of one byte
 on the container, and revokes Kim. Her commands must fail, or be undone once the sites are linked again. In the control Brisk keeps `genomes` too."""
 

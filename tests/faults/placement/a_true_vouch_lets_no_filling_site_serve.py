@@ -1,4 +1,3 @@
-# xfail
 """Brisk publishes and flushes a file, is taken away from the container, and is added back over a slow link.
 
 While it fills, it loses power and its link. Its disks are current, so the operator vouches, as `health` advises.

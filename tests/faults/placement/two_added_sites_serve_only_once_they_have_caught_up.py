@@ -1,4 +1,3 @@
-# xfail
 """`genomes` is placed at Arden, and has long had a file. One command adds Brisk and Corvel, which are nearer to each other than to Arden.
 Nothing fails. While they copy the data, a read there may wait or fail as unavailable. It must not say that the file does not exist.
 In the control only Corvel is added."""

@@ -1,4 +1,3 @@
-# xfail
 """Nothing is placed. All three sites have long had a flushed file. Brisk and Corvel, which are nearer to each other than to Arden, start together with
 empty disks. Every link is up. While they refill, a read there may wait or fail as unavailable. It must not say that the file does not exist.
 In the control only Corvel gets empty disks."""

@@ -1,4 +1,3 @@
-# xfail
 """Arden is cut off, is restored beside a dead node, and goes on. It then loses power, and all three nodes start.
 
 Now no disk has gone back, so the operator vouches. Jobs that were waiting must see what Arden had published before the power cut.

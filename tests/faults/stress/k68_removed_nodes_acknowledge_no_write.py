@@ -1,4 +1,3 @@
-# xfail
 """Two of a site's three nodes are replaced and removed. Their machines later start from images that were taken before. The
 third node is down for a restart just then; the site itself is sound, with two nodes of three. A job has a client file from
 before the replacement. It may be refused. It must not read an old version, and a write that succeeds must show at the site.

@@ -101,9 +101,10 @@ impl Gossip {
         self.catching.is_none() && now < self.ticked + ABSENCE
     }
 
-    /// Whether it knows enough revocations to tell whose acts may stand.
+    /// Whether it knows enough revocations to tell whose acts may stand. The only site of a placed zone is not the
+    /// cluster's only one, so there that takes the main node's word.
     pub fn can_check(&self, cx: &Context) -> bool {
-        let is_alone = || cx.is_caught_up() && other_sites(cx).next().is_none();
+        let is_alone = || cx.is_caught_up() && !cx.zone().is_placed() && other_sites(cx).next().is_none();
         self.is_informed(cx.now()) && (self.has_heard_abroad || is_alone())
     }
 

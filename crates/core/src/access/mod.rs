@@ -25,7 +25,7 @@ use plait_model::disk::JobId;
 use plait_model::query::Answer;
 use plait_model::topology::ZoneId;
 use plait_model::{NodeId, SiteId, Time};
-use plait_protocol::ms;
+use plait_protocol::{Now, ms};
 use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::client::Reply;
@@ -113,6 +113,14 @@ impl Guard {
 
     pub fn has_heard_abroad(&self) -> bool {
         self.gossip.has_heard_abroad
+    }
+
+    pub fn can_check(&self, cx: &Context) -> bool {
+        self.gossip.can_check(cx)
+    }
+
+    pub fn is_informed(&self, now: Now) -> bool {
+        self.gossip.is_informed(now)
     }
 
     pub fn note_stored_zones(&mut self, stored: BTreeSet<(ZoneId, SiteId)>) {

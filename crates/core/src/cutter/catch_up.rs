@@ -12,10 +12,11 @@ use plait_model::status::Waiting;
 use plait_model::{Cut, LaneCut, LaneId, NodeId, Offset, Position, SiteId};
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::lasting::{Lasting, Past};
-use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::peer::{Message, Teller};
 use plait_protocol::{Now, ms};
 
 use super::quorum::Quorum;
+use super::sites::Sites;
 use super::status::lead;
 use crate::state::context::Context;
 use crate::state::pace::Every;
@@ -23,6 +24,8 @@ use crate::state::placement::meet_every_majority;
 
 /// How long the only site of a cluster waits for all its nodes before it goes by a majority.
 const ALONE_WAITS: Duration = ms(3000);
+/// How long a site waits for more answers than the first, from sites that it does not hear.
+const ANSWERS_COME_IN: Duration = ms(3000);
 
 /// Its answers speak for the time before these processes started, and their own memory for the time since.
 struct Question {
@@ -30,6 +33,38 @@ struct Question {
     incarnations: BTreeMap<NodeId, u64>,
     /// The cut of each site that has answered.
     answers: BTreeMap<SiteId, Arc<Cut>>,
+    /// The furthest that any of those had got.
+    best: Teller,
+    since: Now,
+}
+
+impl Question {
+    /// The first answer may come from a site that knows no more than this one.
+    fn is_answered(&self, cx: &Context, sites: &Sites, is_empty: bool) -> bool {
+        let mut silent = cx.other_sites().filter(|site| !self.answers.contains_key(&site.id)).peekable();
+        if silent.peek().is_none() {
+            return true;
+        }
+        // Sites that start for the first time have nothing but each other.
+        let has_a_teller = self.best > Teller::Empty || cx.topology().version == 1;
+        let has_waited = cx.now() > self.since + ANSWERS_COME_IN;
+        !self.answers.is_empty()
+            && match is_empty {
+                true => {
+                    has_a_teller && has_waited && !silent.any(|site| sites.will_answer(cx.now(), site.id))
+                }
+                false => has_waited || self.best == Teller::CaughtUp,
+            }
+    }
+}
+
+/// An operator's word that the site's disks are current.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Vouch {
+    None,
+    Given,
+    /// The disks lack batches that their own cut takes.
+    Refuted,
 }
 
 #[derive(Default)]
@@ -47,6 +82,8 @@ pub struct CatchUp {
     is_known: bool,
     /// An answering site knew of something that this one has published.
     has_a_past: bool,
+    /// None of its disks has ever caught up.
+    is_empty: bool,
     /// The newest that an answering site had.
     topology_version: u64,
     asking: Every,
@@ -72,8 +109,8 @@ impl CatchUp {
     pub fn is_sure(
         &mut self,
         cx: &mut Context,
-        quorum: &Quorum,
-        is_vouched: bool,
+        (quorum, sites): (&Quorum, &Sites),
+        vouch: Vouch,
         cut: &Cut,
         unrecovered: u64,
     ) -> bool {
@@ -82,14 +119,27 @@ impl CatchUp {
             *self = Self::default();
         } else {
             let recovering = (unrecovered > 0).then_some(Waiting::ForData { bytes: unrecovered });
-            self.waiting = if is_vouched { None } else { self.holdup(cx, quorum, cut).or(recovering) };
+            let holdup = match vouch {
+                Vouch::Given => self.holdup_despite_vouch(cx, quorum, sites, cut),
+                _ => self.holdup(cx, (quorum, sites), cut, false),
+            };
+            let refusal = (vouch == Vouch::Refuted).then_some(Waiting::ForLostBatches);
+            (self.waiting, self.is_empty) = (refusal.or(holdup).or(recovering), quorum.with_data == 0);
         }
         match &self.waiting {
             Some(waiting) if !was_waiting => tracing::info!("the site gives no views: {waiting}"),
-            None if was_waiting => tracing::info!(is_vouched, "the site gives views"),
+            None if was_waiting => tracing::info!(?vouch, "the site gives views"),
             _ => {}
         }
         self.waiting.is_none()
+    }
+
+    pub fn teller(&self) -> Teller {
+        match self.waiting {
+            None => Teller::CaughtUp,
+            Some(_) if self.is_empty => Teller::Empty,
+            Some(_) => Teller::Waiting,
+        }
     }
 
     /// With nobody to ask, the best that it can do is to give its other nodes a moment.
@@ -99,9 +149,36 @@ impl CatchUp {
         (!is_enough).then_some(Waiting::ForNodes)
     }
 
-    fn holdup(&mut self, cx: &mut Context, quorum: &Quorum, cut: &Cut) -> Option<Waiting> {
-        if cx.doubts_placement() {
-            return Some(Waiting::ForPlacement);
+    /// That an added site's disks are current says nothing of what they have yet to get. The sites of a new cluster or
+    /// placement have nothing to get, and whoever vouches for a wiped site gives up its past.
+    fn holdup_despite_vouch(
+        &mut self,
+        cx: &mut Context,
+        quorum: &Quorum,
+        sites: &Sites,
+        cut: &Cut,
+    ) -> Option<Waiting> {
+        let may_be_added = quorum.with_data == 0 && cx.topology().version > 1 && !self.has_a_past;
+        if !may_be_added || cx.other_sites().next().is_none() {
+            return None;
+        }
+        match self.holdup(cx, (quorum, sites), cut, true) {
+            Some(Waiting::ForAnotherSite) => Some(Waiting::ForFirstData),
+            holdup => holdup,
+        }
+    }
+
+    fn holdup(
+        &mut self,
+        cx: &mut Context,
+        (quorum, sites): (&Quorum, &Sites),
+        cut: &Cut,
+        is_vouched: bool,
+    ) -> Option<Waiting> {
+        if quorum.is_restored && !is_vouched {
+            let is_plain =
+                cx.cluster_topology().zones().next().is_none() && cx.other_sites().next().is_some();
+            return Some(if is_plain { Waiting::ForAnotherSite } else { Waiting::ForPlacement });
         } else if cx.other_sites().next().is_none() {
             return self.holdup_alone(cx, quorum);
         }
@@ -112,18 +189,20 @@ impl CatchUp {
         });
         let question = self.question.get_or_insert_with(|| {
             self.asking = Every::default();
-            Question { id: cx.random(), incarnations: incarnations().collect(), answers: BTreeMap::new() }
+            let (id, incarnations) = (cx.random(), incarnations().collect());
+            Question { id, incarnations, answers: BTreeMap::new(), best: Teller::Empty, since: cx.now() }
         });
         question.answers.retain(|&site, _| cx.topology().site(site).is_some_and(|it| !it.retired));
-        if question.answers.is_empty() {
+        if !question.is_answered(cx, sites, quorum.with_data == 0) {
             return Some(Waiting::ForAnotherSite);
         }
         let is_new = quorum.with_data == 0 && !self.has_a_past;
-        if !is_new && !quorum.has_every_cut(cx) {
+        if !is_new && !is_vouched && !quorum.has_every_cut(cx) {
             return Some(Waiting::ForNodes);
         }
         // A site that has been added since cannot speak for this one's past.
         if !self.is_known
+            && !is_vouched
             && let Some(waiting) = self.holdup_alone(cx, quorum)
         {
             return Some(waiting);
@@ -161,7 +240,7 @@ impl CatchUp {
         }
     }
 
-    pub fn told(&mut self, cx: &mut Context, from: SiteId, id: u64, past: Past, theirs: &Policy) {
+    pub fn told(&mut self, cx: &mut Context, (from, teller): (SiteId, Teller), id: u64, past: Past, theirs: &Policy) {
         let Past { published, cut, topology_version, revoked, revoked_before } = past;
         let Some(question) = self.question.as_mut().filter(|question| question.id == id) else { return };
         if question.answers.contains_key(&from) {
@@ -188,5 +267,6 @@ impl CatchUp {
         self.is_known |= from <= cx.last_older_site() || self.has_a_past;
         self.topology_version = self.topology_version.max(topology_version);
         question.answers.insert(from, cut);
+        question.best = question.best.max(teller);
     }
 }

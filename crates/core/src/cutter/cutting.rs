@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::cut::Elsewhere;
+use plait_model::status::Waiting;
 use plait_model::{Cut, CutName, LaneId};
 use plait_protocol::ms;
 use plait_protocol::wire::round::{Offer, ToVoter};
 
+use super::catch_up::Vouch;
 use super::quorum::Quorum;
 use super::roster::Participant;
 use super::storing::Storing;
@@ -35,12 +37,12 @@ impl Cutter {
             return cx.wake_at(latest);
         }
         let Some(quorum) = Quorum::of(cx, &self.roster, round) else { return };
-        let is_vouched = self.roster.reports_to(round).any(|(_, report)| report.is_vouched);
+        let vouch = self.weigh_vouch(cx, &quorum);
         let unrecovered = self.superseded.unrecovered(&self.roster, &self.base);
         // A retired site may have shown this one's stranded logs, which are no reason to wait for ever.
         let reached = self.catch_up.waiting.map(|_| stranded::released(&self.base, &self.stranded));
         let reached = reached.as_ref().unwrap_or(&self.base);
-        let is_sure = self.catch_up.is_sure(cx, &quorum, is_vouched, reached, unrecovered);
+        let is_sure = self.catch_up.is_sure(cx, (&quorum, &self.sites), vouch, reached, unrecovered);
         (self.quorate, self.has_had_quorum) = (true, true);
         for participant in self.roster.participants.values_mut() {
             let late = participant.report.as_ref().is_some_and(|it| it.round.round + 1 == round.round);
@@ -84,6 +86,25 @@ impl Cutter {
             .cloned();
         self.spread(cx, &self.proposal(round, (base, change), elsewhere, prepared_floor));
         self.phase = Phase::Storing(Storing::new(cx, quorum.voters));
+    }
+
+    /// An operator cannot know whether a suspect cut names freed bytes. So it counts as superseded, unless another site's
+    /// answer is there to judge it by. Its renames then wait for their bytes.
+    fn weigh_vouch(&mut self, cx: &Context, quorum: &Quorum) -> Vouch {
+        let is_given = self.roster.reports_to(self.round).any(|(_, report)| report.is_vouched);
+        let was_refuted = self.catch_up.waiting == Some(Waiting::ForLostBatches);
+        let is_suspect = (is_given || was_refuted)
+            && self.is_base_tentative
+            && superseded::is_suspect(cx, &self.roster, quorum, &self.base);
+        if is_suspect && self.catch_up.told_at.is_some() {
+            return Vouch::None;
+        } else if is_suspect && superseded::lacks_batches(cx, &self.roster, &self.base) {
+            return Vouch::Refuted;
+        } else if is_suspect && is_given {
+            self.superseded.add(&self.base);
+            self.start_over();
+        }
+        if is_given { Vouch::Given } else { Vouch::None }
     }
 
     /// Has the disks' cuts judged by what the site is known to have published, if they may be superseded. Whether that

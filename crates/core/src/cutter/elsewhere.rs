@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use plait_model::access::Policy;
 use plait_model::cut::Elsewhere;
 use plait_model::{Cut, LaneId, LogId, NodeId, Offset, Position, SiteId};
 use plait_protocol::wire::lasting::{Lasting, Past};
-use plait_protocol::wire::peer::CutterCall;
+use plait_protocol::wire::peer::{CutterCall, Teller};
 use plait_protocol::{Now, ms};
 
 use super::sites::Sites;
@@ -95,17 +96,22 @@ impl Heard {
         }
     }
 
-    /// Sends that answer. The form that every release reads has no room for unchecked acts, nor for what revocations spare.
-    pub fn tell(&mut self, cx: &mut Context, to: NodeId, id: u64, past: Past) {
+    /// Sends that answer. The form that every release reads has room only for revocations that are for good and spare nothing.
+    pub fn tell(&mut self, cx: &mut Context, to: NodeId, id: u64, past: Past, teller: Teller) {
         let asked = self.asked.entry(to.site).or_insert((id, cx.now()));
         if asked.0 != id {
             *asked = (id, cx.now());
         }
         let (policy, is_foreign) = (cx.policy().clone(), cx.now() > asked.1 + CUTTER_CALLS_ARRIVE_IN);
-        if policy.unchecked.is_empty() && (policy.revocations.is_empty() || is_foreign) {
+        let Past { revoked, revoked_before, .. } = past.clone();
+        // The teller matters only if a third site could answer too.
+        let is_all = (teller == Teller::CaughtUp || cx.other_sites().nth(1).is_none())
+            && Policy { revoked, revoked_before, ..Policy::default() }.includes(&policy);
+        if !is_all {
+            cx.send_cutter_call(to, CutterCall::Tell(id, past.clone().into(), policy.clone(), teller));
+        }
+        if is_all || (is_foreign && policy.unchecked.is_empty()) {
             cx.send_lasting(to, Lasting::Tell(id, past.into()));
-        } else {
-            cx.send_cutter_call(to, CutterCall::Tell(id, past.into(), policy));
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use plait_model::NodeId;
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::lasting::Lasting;
-use plait_protocol::wire::peer::{CutterCall, Message};
+use plait_protocol::wire::peer::{CutterCall, Message, Teller};
 use plait_protocol::wire::round::{Report, ToCutter, ToVoter};
 
 use super::{Cutter, Phase};
@@ -118,8 +118,8 @@ impl Cutter {
                 self.sites.digest(cx, &mut self.roster, self.round.term, from, *digest)
             }
             CutterCall::Lasting(message) if from.site != cx.me().site => self.lasting(cx, from, message),
-            CutterCall::Tell(id, past, policy) if from.site != cx.me().site => {
-                self.catch_up.told(cx, from.site, id, *past, &policy);
+            CutterCall::Tell(id, past, policy, teller) if from.site != cx.me().site => {
+                self.catch_up.told(cx, (from.site, teller), id, *past, &policy);
                 self.wanted = true;
             }
             CutterCall::Lasting(_) | CutterCall::Tell(..) => {}
@@ -147,12 +147,12 @@ impl Cutter {
                 if let Some(to) =
                     cx.way_to(from.site, self.sites.contacts(cx.now(), &self.roster).get(&from.site).copied())
                 {
-                    self.heard.tell(cx, to, id, past);
+                    self.heard.tell(cx, to, id, past, self.catch_up.teller());
                 }
             }
             Lasting::Ask(_) => {}
             Lasting::Tell(id, past) => {
-                self.cutter_call(cx, from, CutterCall::Tell(id, past, Default::default()))
+                self.cutter_call(cx, from, CutterCall::Tell(id, past, Default::default(), Teller::CaughtUp))
             }
             Lasting::Published(cut) => self.heard.published(from.site, &cut),
         }

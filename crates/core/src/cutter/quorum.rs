@@ -24,6 +24,8 @@ pub struct Quorum {
     pub is_current_but_for_growth: bool,
     /// No member is absent, but for added ones that have never taken part.
     pub is_whole: bool,
+    /// A voter has only a backup's word for the topology.
+    pub is_restored: bool,
 }
 
 impl Quorum {
@@ -60,8 +62,9 @@ impl Quorum {
         let certified = reports.clone().filter(|(node, it)| it.is_certified && !it.counts && is_novice(node));
         let is_half = 2 * current == elders && current > 0 && current + certified.count() >= cx.majority();
         let is_current_but_for_growth = 2 * current > elders || is_half;
+        let is_restored = reports.clone().any(|(_, it)| it.is_restored);
         let with_data = reports.filter(|(_, it)| it.has_data).count();
-        Some(Self { voters, is_current, with_data, is_current_but_for_growth, is_whole })
+        Some(Self { voters, is_current, with_data, is_current_but_for_growth, is_whole, is_restored })
     }
 
     /// Whether a cut that was published cannot be only on absent disks, unless some are older than they seem.

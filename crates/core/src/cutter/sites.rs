@@ -84,6 +84,10 @@ impl OtherSite {
         self.answered.is_some_and(|sent| now < sent + FRESH_FOR)
     }
 
+    pub fn has_majority(&self) -> bool {
+        self.rank.0
+    }
+
     /// By a cutter that has run `since` then.
     fn is_heard(&self, now: Now, since: Now) -> bool {
         now < self.heard.unwrap_or(since) + SEEK_AFTER
@@ -143,6 +147,11 @@ impl Sites {
     /// Whether the site has been heard, or has had the time for that.
     pub fn has_had_time(&self, now: Now, site: SiteId) -> bool {
         now > self.since + UNREACHABLE_AFTER || self.is_reachable(now, site)
+    }
+
+    /// Whether the site has a majority and hears this one, so that it will answer a question.
+    pub fn will_answer(&self, now: Now, site: SiteId) -> bool {
+        self.is_reachable(now, site) && self.others.get(&site).is_some_and(|it| it.has_majority() && !it.is_deaf)
     }
 
     pub fn is_reachable(&self, now: Now, site: SiteId) -> bool {

@@ -11,6 +11,7 @@ use plait_model::{Cut, Position};
 use plait_protocol::wire::round::Presence;
 use plait_protocol::{Now, ms};
 
+use super::copy_map::CopyMap;
 use super::late::Late;
 use super::quorum::Quorum;
 use super::roster::Roster;
@@ -37,12 +38,21 @@ pub fn is_suspect(cx: &Context, roster: &Roster, quorum: &Quorum, cut: &Cut) -> 
         && !copy_map::uncopied(cx, roster, cut, Presence::Up).is_empty()
 }
 
+/// Whether `cut` takes batches of which the site has not even the records. No later round could bring those back.
+pub fn lacks_batches(cx: &Context, roster: &Roster, cut: &Cut) -> bool {
+    !CopyMap::of(roster, |node| roster.presence(node) == Presence::Up).holds(cx, cut, usize::MAX)
+}
+
 impl Superseded {
+    pub fn add(&mut self, stored: &Cut) {
+        Arc::make_mut(self.cut.get_or_insert_default()).join(stored);
+    }
+
     /// Takes in the `stored` cut if the `later` one has superseded it. Whether it did.
     pub fn judge(&mut self, cx: &Context, stored: &Cut, later: &Cut) -> bool {
         let is_superseded = is_superseded(stored, later, &cx.floor().pledge.prepared_floor);
         if is_superseded {
-            Arc::make_mut(self.cut.get_or_insert_default()).join(stored);
+            self.add(stored);
         }
         is_superseded
     }

@@ -17,11 +17,14 @@ use crate::state::pace::Every;
 const INTRODUCE_EVERY: Duration = ms(300);
 /// How long a node tells its neighbours that their site is retired, before it stops. They may have no other way to hear.
 const FAREWELL: Duration = ms(1000);
+/// How often a restored node asks for the present topology.
+const ASK_EVERY: Duration = ms(250);
 const WARN_EVERY: Duration = ms(60_000);
 
 #[derive(Default)]
 pub struct Topologies {
     introducing: Every,
+    asking: Every,
     warning: Every,
     parting: Every,
     /// The topology that ends this node, and when it takes that.
@@ -154,6 +157,9 @@ impl Topologies {
         is_introduction: bool,
     ) {
         note_placed(cx, from, &topology_update);
+        if topology_update.is_restored && !cx.is_restored() {
+            cx.send_topology(from);
+        }
         let theirs = stamp(&topology_update.topology);
         if theirs <= cx.topology_stamp() {
             return cx.share_topology(from, theirs);
@@ -196,6 +202,12 @@ impl Topologies {
     pub fn tick(&mut self, cx: &mut Context, is_quorate: bool, is_cutter: bool) {
         if cx.is_caught_up() {
             cx.cluster_mut().heard_as_newcomer = None;
+        }
+        if cx.is_restored() && !cx.zone().is_placed() && self.asking.due(cx.now(), ASK_EVERY) {
+            for site in cx.cluster_topology().clone().live_sites() {
+                let others = Vec::from_iter(site.member_ids().filter(|&node| node != cx.me()));
+                cx.pick(&others).into_iter().for_each(|node| cx.send_topology(node));
+            }
         }
         if let Some((last, _)) = self.last.take_if(|&mut (_, at)| at <= cx.now()) {
             cx.set_topology(last);

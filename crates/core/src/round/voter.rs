@@ -429,6 +429,7 @@ impl Voter {
             novices: novices.map(|node| (node, self.first_heard.get(&node).copied())).collect(),
             is_certified: self.is_certified,
             is_vouched: self.is_vouched,
+            is_restored: cx.is_restored(),
             policy: poll
                 .policy
                 .is_some_and(|digest| digest != cx.policy_digest())

@@ -232,6 +232,7 @@ impl Context {
             heard: self.cluster.heard_as_newcomer.clone(),
             disk_bytes: self.disk.space().total,
             is_current: self.has_current_topology(),
+            is_restored: !self.cluster.zone.is_placed() && self.is_restored(),
         });
         // A small site catches up with itself, whether or not the cluster knows of it.
         let is_confirmed = self.is_caught_up() && self.cluster.zone != ZoneId::EMPTY;

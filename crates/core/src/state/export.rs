@@ -32,12 +32,12 @@ impl Context {
 
 /// The message as `to` may have it, if at all.
 pub fn fit_for(cx: &Context, to: NodeId, mut message: Message) -> Option<Message> {
-    if cx.cluster_topology().placement.zones.is_empty() && cx.heard_as_placed().is_empty() {
-        return Some(message);
-    } else if cx.doubts_placement() {
+    if cx.is_restored() {
         let has_no_data =
             matches!(message, Message::Topology(_) | Message::Introduction(_) | Message::Access(_));
         return has_no_data.then_some(message);
+    } else if cx.cluster_topology().placement.zones.is_empty() && cx.heard_as_placed().is_empty() {
+        return Some(message);
     } else if cx.zone().is_placed() {
         let is_topology = matches!(message, Message::Topology(_) | Message::Introduction(_));
         return (is_topology || cx.topology().member(to).is_some()).then_some(message);

@@ -1,8 +1,7 @@
 //! A node whose disk is known to come from a backup.
 //!
-//! Its topology may lack a placement, or list a site that has been taken away. A second restored site would not
-//! correct it. So in a cluster that places containers, it stays cut off until it has the topology of a node that was
-//! not restored, or of every site.
+//! Its topology may lack a site or a placement, or list nodes that have been removed. A second restored site would not
+//! correct it. So it stays cut off until it has the topology of a node that was not restored, or of every other site.
 
 use std::collections::BTreeSet;
 
@@ -36,14 +35,11 @@ impl Context {
     }
 
     /// Whether it still has only the backup's word. One that has caught up has its neighbours', or an operator's.
+    /// Until then it gives no views, and sends other sites only topologies and the policy.
     pub fn is_restored(&self) -> bool {
         let Provenance::Backup(heard) = &self.cluster.provenance else { return false };
-        !self.is_caught_up() && self.cluster.whole.live_sites().any(|site| !heard.contains(&site.id))
-    }
-
-    /// While it does, it gives no views, and sends other sites only topologies and the policy.
-    pub fn doubts_placement(&self) -> bool {
-        !self.cluster.whole.placement.zones.is_empty() && self.is_restored()
+        let has_heard_all = heard.len() > 1 && self.cluster.whole.live_sites().all(|site| heard.contains(&site.id));
+        !self.is_caught_up() && !has_heard_all
     }
 
     /// Whether a restored node may take this one's topology for the present one.

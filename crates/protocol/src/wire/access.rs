@@ -26,7 +26,8 @@ pub enum Notice {
         differing: Option<Arc<Policy>>,
     },
     Policy(Arc<Policy>),
-    /// From a cutter to its own node: another site has answered its question with this.
+    /// From a cutter to its own node: another site has answered its question with this. Or from the main zone's node to
+    /// the others of its process, once it can check acts.
     Told(Arc<Policy>),
     /// Like [`Self::Compare`], for an operator. It is answered only while the policy is on disk.
     PolicySync {

@@ -54,9 +54,10 @@ pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
             .with_context(|| format!("{name} did not take the present placement"))?;
     }
     let is_direct = direct.is_ok();
-    vouch_in(dir, None, &topology, name, direct, revocations.clone()).await?;
+    // One zone that refuses keeps no other waiting.
+    let mut outcome = vouch_in(dir, None, &topology, name, direct, revocations.clone()).await;
     // Its disks have nothing of a zone that it did not know of.
-    for (zone, _) in
+    for (zone, placed) in
         topology.zones_at(site.id).filter(|it| own.id_in(it.0, site.id) == topology.id_in(it.0, site.id))
     {
         let connect = async {
@@ -69,8 +70,16 @@ pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
             )
             .await?)
         };
-        vouch_in(dir, Some(zone), &topology.zone_topology(zone), name, connect.await, revocations.clone())
-            .await?;
+        let vouched = vouch_in(
+            dir,
+            Some(zone),
+            &topology.zone_topology(zone),
+            name,
+            connect.await,
+            revocations.clone(),
+        )
+        .await;
+        outcome = outcome.and(vouched.with_context(|| format!("in {}", placed.names())));
     }
     for (departure, _) in topology.departures(site.id).filter(|(_, it)| is_direct && !it.left_with_proof()) {
         let options = Options {
@@ -86,6 +95,7 @@ pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
             eprintln!("plait: the old copies at {name} did not take your word: {error}");
         }
     }
+    outcome?;
     show::line(format_args!("{name} gives views"))
 }
 
@@ -106,14 +116,19 @@ async fn vouch_in(
             None => cluster.main().way_to(site).await,
         }
     };
-    let vouched = match direct {
-        Ok(session) => session.vouch_with(revocations).await.map(|()| session),
-        Err(error) => match way.await {
-            Ok(session) => session.vouch_for(site.id, revocations).await.map(|()| session),
-            Err(_) => return Err(error),
-        },
+    let (vouched, session) = match direct {
+        Ok(session) => (session.vouch_with(revocations).await, session),
+        Err(error) => {
+            let session = way.await.map_err(|_| error)?;
+            (session.vouch_for(site.id, revocations).await, session)
+        }
     };
-    let session = vouched.with_context(|| format!("{name} needs a majority of its nodes to give views"))?;
+    if vouched.is_err()
+        && let Ok(Status { waiting: Some(waiting), .. }) = session.status_of(site.id).await
+    {
+        anyhow::bail!("{name} gives no views: {waiting}");
+    }
+    vouched.with_context(|| format!("{name} needs a majority of its nodes to give views"))?;
     let awaited = session.status_of(site.id).await.map_or(Vec::new(), |it| awaited(topology, site, &it));
     if !awaited.is_empty() {
         eprintln!(

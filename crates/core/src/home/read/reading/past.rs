@@ -1,6 +1,8 @@
 //! Reads of the past. They lease nothing: the index tells when history no longer has what a view needs.
 
-use plait_model::history::{HistoryQuery, times};
+use std::sync::Arc;
+
+use plait_model::history::{HistoryQuery, Reach, times};
 use plait_model::query::{Ask, Detail, Query};
 use plait_model::{Path, ShardId, Time};
 use plait_protocol::Error;
@@ -8,6 +10,15 @@ use plait_protocol::wire::client::Read;
 
 use super::{Reading, Step};
 use crate::state::context::Context;
+
+/// The pledge takes up a clearing only with the next revision, and a restored node has an old one until then.
+pub(super) fn reach(cx: &Context) -> Arc<Reach> {
+    let (mut reach, cleared) = (cx.floor().pledge.history.reach.clone(), &cx.policy().history.cleared);
+    if !cleared.is_empty() && reach.paths != *cleared {
+        Arc::make_mut(&mut reach).join(&Reach { paths: cleared.clone(), ..Reach::default() });
+    }
+    reach
+}
 
 impl Reading {
     pub fn is_of_the_past(&self) -> bool {

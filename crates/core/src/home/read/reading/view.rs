@@ -45,7 +45,7 @@ impl Reading {
             return false;
         }
         if self.is_of_the_past() || matches!(self.read, Read::History(_) | Read::ConflictCounts) {
-            self.reach = Some(cx.floor().pledge.history.reach.clone());
+            self.reach = Some(super::past::reach(cx));
         }
         if let Read::Growth { since: Some(since), from: Some(from), .. } = &self.read {
             let prepared_floor = &cx.floor().pledge.prepared_floor;

@@ -1,0 +1,13 @@
+# After `vouch`, an old disk made flushed files unreadable
+
+**Found by.** An independent test of the operator's tools.
+
+**How it showed.** One backup beside two empty disks was vouched for. Its renames of freed files then replaced flushed ones at the other site.
+
+**Cause.** The vouch skipped the judgement of the disks' cut, so the site published that, and the other site took it over.
+
+**Fix.** A suspect cut counts as superseded under a vouch, and the vouch is refused if batches of it are on no disk. [The design](../../one-gate-for-catching-up.md).
+
+**Cost.** Such a site waits for another, or for the others to be retired.
+
+**Test.** `tests/faults/operator/a_vouch_lets_no_rename_destroy_a_flushed_file.py`.
