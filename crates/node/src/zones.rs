@@ -86,10 +86,8 @@ impl Zones {
         for (node, _) in running.values().filter(|it| goes_on(&topology, it)) {
             let topology_update =
                 TopologyUpdate { topology: topology.clone(), is_current, ..TopologyUpdate::default() };
-            let news = [
-                Message::Topology(topology_update.into()),
-                Message::Access(notice(policy.clone()).into()),
-            ];
+            let news =
+                [Message::Topology(topology_update.into()), Message::Access(notice(policy.clone()).into())];
             node.handle(news.map(|message| Input::Peer(node.me, message)));
         }
         self.have_revocations.fetch_or(has_revocations, SeqCst);

@@ -1,4 +1,3 @@
-# xfail
 """`apply` refuses the new site dunmore as too small, and says to stop it and run `plait admin pull`. The operator does that, and adds elgin
 instead. Later elgin goes down, and dunmore's machines start their nodes again, as after a reboot. Arden must not take them for elgin,
 and a key of dunmore must not work as one of elgin. The control renews all keys once elgin has joined."""

@@ -1,4 +1,3 @@
-# xfail
 """An operator replaces the cluster's authority. Ctrl-C ends `authority drop` just after it has removed the old key. She runs `drop`
 again, and then `rotate --finish`, which is to confirm that all nodes have their files. If that succeeds, no node may trust the old
 authority any more. To see, one node is restarted with a key that a copy of the directory from before the switch has signed.

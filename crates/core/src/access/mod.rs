@@ -25,11 +25,11 @@ use plait_model::disk::JobId;
 use plait_model::query::Answer;
 use plait_model::topology::ZoneId;
 use plait_model::{NodeId, SiteId, Time};
-use plait_protocol::{Now, ms};
 use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::access::Notice;
 use plait_protocol::wire::client::Reply;
 use plait_protocol::wire::peer::{RequestId, Unanswered};
+use plait_protocol::{Now, ms};
 use rustc_hash::FxHashMap;
 
 use self::calls::Calls;

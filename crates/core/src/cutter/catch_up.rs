@@ -240,7 +240,14 @@ impl CatchUp {
         }
     }
 
-    pub fn told(&mut self, cx: &mut Context, (from, teller): (SiteId, Teller), id: u64, past: Past, theirs: &Policy) {
+    pub fn told(
+        &mut self,
+        cx: &mut Context,
+        (from, teller): (SiteId, Teller),
+        id: u64,
+        past: Past,
+        theirs: &Policy,
+    ) {
         let Past { published, cut, topology_version, revoked, revoked_before } = past;
         let Some(question) = self.question.as_mut().filter(|question| question.id == id) else { return };
         if question.answers.contains_key(&from) {

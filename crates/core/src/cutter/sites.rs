@@ -151,7 +151,8 @@ impl Sites {
 
     /// Whether the site has a majority and hears this one, so that it will answer a question.
     pub fn will_answer(&self, now: Now, site: SiteId) -> bool {
-        self.is_reachable(now, site) && self.others.get(&site).is_some_and(|it| it.has_majority() && !it.is_deaf)
+        self.is_reachable(now, site)
+            && self.others.get(&site).is_some_and(|it| it.has_majority() && !it.is_deaf)
     }
 
     pub fn is_reachable(&self, now: Now, site: SiteId) -> bool {

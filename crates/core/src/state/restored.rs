@@ -38,7 +38,8 @@ impl Context {
     /// Until then it gives no views, and sends other sites only topologies and the policy.
     pub fn is_restored(&self) -> bool {
         let Provenance::Backup(heard) = &self.cluster.provenance else { return false };
-        let has_heard_all = heard.len() > 1 && self.cluster.whole.live_sites().all(|site| heard.contains(&site.id));
+        let has_heard_all =
+            heard.len() > 1 && self.cluster.whole.live_sites().all(|site| heard.contains(&site.id));
         !self.is_caught_up() && !has_heard_all
     }
 

@@ -5,6 +5,7 @@
 //! authority.next.key   once added, is trusted too and signs clients' credentials
 //! authority.old.key    after the switch, is only trusted for nodes
 //! authority.former     names those that were dropped, since backups of data directories still do
+//! authority.step       names a step that has begun, until all its files are written
 //! ```
 
 use std::fs;
@@ -23,6 +24,7 @@ use crate::tls::{Authority, FORMER_KEYS, Identity, Peer};
 const NEXT: &str = "authority.next.key";
 const OLD: &str = "authority.old.key";
 const FORMER: &str = "authority.former";
+const STEP: &str = "authority.step";
 
 /// The steps that replace an authority, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +32,16 @@ pub enum AuthorityStep {
     Add,
     Switch,
     Drop,
+}
+
+impl AuthorityStep {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Add => "add",
+            Self::Switch => "switch",
+            Self::Drop => "drop",
+        }
+    }
 }
 
 pub(super) struct Authorities {
@@ -191,34 +203,56 @@ impl Deployment {
         })
     }
 
-    pub fn next_authority_step(&self) -> AuthorityStep {
-        match &self.authorities {
+    /// The step that was interrupted, if any.
+    pub fn unfinished_authority_step(&self) -> Result<Option<AuthorityStep>, ConfigError> {
+        let path = self.dir.join(STEP);
+        let read = || {
+            let text = Source::read(&path)?.text;
+            let steps = [AuthorityStep::Add, AuthorityStep::Switch, AuthorityStep::Drop];
+            steps
+                .into_iter()
+                .find(|it| it.name() == text.trim())
+                .ok_or_else(|| ConfigError::new(&path, "it names no step"))
+        };
+        path.exists().then(read).transpose()
+    }
+
+    pub fn next_authority_step(&self) -> Result<AuthorityStep, ConfigError> {
+        Ok(self.unfinished_authority_step()?.unwrap_or(match &self.authorities {
             Authorities { next: Some(_), .. } => AuthorityStep::Switch,
             Authorities { old: Some(_), .. } => AuthorityStep::Drop,
             _ => AuthorityStep::Add,
-        }
+        }))
     }
 
-    /// Takes [`Self::next_authority_step`]. The nodes' keys have to be renewed after it.
+    /// Takes [`Self::next_authority_step`], or what is left of it, and writes new key files for all nodes.
     ///
     /// The sites' client files move to the new authority first, so that they can be handed out. The
     /// administrators' follow once the nodes trust it.
     pub fn step_authority(&mut self) -> Result<(), ConfigError> {
-        let [current, next, old] = [AUTHORITY, NEXT, OLD].map(|name| self.dir.join(name));
-        let files: &[fn(&Path, &str) -> PathBuf] = match self.next_authority_step() {
+        let [current, next, old, begun] = [AUTHORITY, NEXT, OLD, STEP].map(|name| self.dir.join(name));
+        let step = self.next_authority_step()?;
+        config::save(&begun, step.name())?;
+        let files: &[fn(&Path, &str) -> PathBuf] = match step {
             AuthorityStep::Add => {
-                Authorities::generate(&next)?;
+                if !next.exists() {
+                    Authorities::generate(&next)?;
+                }
                 &[client_file]
             }
             AuthorityStep::Switch => {
-                config::save(&old, &self.authorities.current.to_pem())?;
-                fs::rename(&next, &current).map_err(|error| ConfigError::new(&next, error))?;
+                if next.exists() {
+                    config::save(&old, &self.authorities.current.to_pem())?;
+                    fs::rename(&next, &current).map_err(|error| ConfigError::new(&next, error))?;
+                }
                 &[admin_file]
             }
             AuthorityStep::Drop => {
-                let dropped: String = self.authorities.old.iter().map(Authority::as_former).collect();
-                config::save(&self.dir.join(FORMER), &(dropped + &self.authorities.former))?;
-                fs::remove_file(&old).map_err(|error| ConfigError::new(&old, error))?;
+                if old.exists() {
+                    let dropped: String = self.authorities.old.iter().map(Authority::as_former).collect();
+                    config::save(&self.dir.join(FORMER), &(dropped + &self.authorities.former))?;
+                    fs::remove_file(&old).map_err(|error| ConfigError::new(&old, error))?;
+                }
                 &[client_file, admin_file]
             }
         };
@@ -228,7 +262,8 @@ impl Deployment {
                 self.renew_client(site, &file(&self.dir, &site.name))?;
             }
         }
-        Ok(())
+        self.renew_nodes(&Vec::from_iter(self.topology.member_ids()))?;
+        fs::remove_file(&begun).map_err(|error| ConfigError::new(&begun, error))
     }
 
     /// Issues a client file again on the same terms, unless it is gone or revoked.

@@ -118,7 +118,7 @@ impl Deployment {
     /// Makes a new cluster in `dir`, which must not hold one.
     pub fn create(dir: &Path, hosts: &[Host], settings: &Settings) -> Result<Self, ConfigError> {
         let empty = Topology::default();
-        grown(&empty, hosts, settings).map_err(|cause| ConfigError::new(dir, cause))?;
+        grown(&empty, None, hosts, settings).map_err(|cause| ConfigError::new(dir, cause))?;
         private_folder(dir)?;
         let lock = lock(dir)?;
         if dir.join(NodeFile::TOPOLOGY).exists() {
@@ -149,7 +149,9 @@ impl Deployment {
     /// A node's folder gets that version only if no site which the folder lists has grown. Nodes count the members in
     /// their file at once, so a restart would set machines that are not installed yet against a site's majority.
     pub fn add(&mut self, hosts: &[Host], settings: &Settings) -> Result<Vec<NodeId>, ConfigError> {
-        let (topology, added) = grown(&self.topology, hosts, settings).map_err(|cause| self.error(cause))?;
+        let dropped = self.register()?.last_dropped_site;
+        let (topology, added) =
+            grown(&self.topology, dropped, hosts, settings).map_err(|cause| self.error(cause))?;
         let new_sites = &topology.sites[self.topology.sites.len()..];
         if let Some(path) =
             new_sites.iter().map(|site| client_file(&self.dir, &site.name)).find(|p| p.exists())
@@ -195,6 +197,12 @@ impl Deployment {
         stays: impl Fn(&Path, &Topology) -> bool + Sync,
     ) -> Result<(), ConfigError> {
         topology.check().map_err(|cause| self.error(cause))?;
+        let dropped = self.topology.sites.iter().filter(|site| topology.site(site.id).is_none());
+        if let last @ Some(_) = dropped.map(|site| site.id.0).max() {
+            let mut register = self.register()?;
+            register.last_dropped_site = last.max(register.last_dropped_site);
+            register.save()?;
+        }
         let path = self.dir.join(NodeFile::TOPOLOGY);
         config::save_topology(&path, &topology)?;
         let text = Source::read(&path)?.text;
@@ -265,8 +273,14 @@ fn private_folder(path: &Path) -> Result<(), ConfigError> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(|error| ConfigError::new(path, error))
 }
 
-/// The next version of `old`, with a node for each of `hosts`, and those nodes in order.
-fn grown(old: &Topology, hosts: &[Host], settings: &Settings) -> Result<(Topology, Vec<NodeId>), String> {
+/// The next version of `old`, with a node for each of `hosts`, and those nodes in order. New sites get ids above
+/// the `dropped` one.
+fn grown(
+    old: &Topology,
+    dropped: Option<u8>,
+    hosts: &[Host],
+    settings: &Settings,
+) -> Result<(Topology, Vec<NodeId>), String> {
     if hosts.is_empty() {
         return Err("no hosts were given".into());
     }
@@ -284,7 +298,14 @@ fn grown(old: &Topology, hosts: &[Host], settings: &Settings) -> Result<(Topolog
         if at == sites.len() {
             let size = hosts.iter().filter(|other| other.site == host.site).count();
             sites.push(Site {
-                id: SiteId(sites.iter().map(|site| site.id.0.saturating_add(1)).max().unwrap_or(0)),
+                id: SiteId(
+                    sites
+                        .iter()
+                        .map(|site| site.id.0)
+                        .chain(dropped)
+                        .max()
+                        .map_or(0, |id| id.saturating_add(1)),
+                ),
                 name: host.site.clone(),
                 shards: settings.shards.unwrap_or(default_shards(size)),
                 remote_copies: settings.remote_copies.unwrap_or(2),

@@ -49,6 +49,8 @@ pub struct Register {
     path: PathBuf,
     /// The last time that was given to credentials or to a revocation.
     last_time: Time,
+    /// The highest id of a site that the topology has dropped. Its nodes still have keys with that id.
+    pub(super) last_dropped_site: Option<u8>,
     pub revoked_keys: BTreeSet<String>,
     /// Each name's credentials that were issued before this time are revoked.
     pub revoked_names: BTreeMap<String, Time>,

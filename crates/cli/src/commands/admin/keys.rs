@@ -62,6 +62,9 @@ impl Command {
         match self {
             Self::Rotate { place, names, finish, uptake } => {
                 let everyone = Everyone::open(&place.dir)?;
+                if let Some(step) = everyone.deployment.unfinished_authority_step()? {
+                    bail!("`plait admin authority {}` was interrupted: run it again first", step.name());
+                }
                 let topology = everyone.deployment.topology();
                 let find = |name: &String| {
                     let node = topology.node_named(name).filter(|&node| topology.member(node).is_some());
@@ -81,11 +84,12 @@ impl Command {
                         false => everyone.revoke(earlier).await,
                     };
                 }
-                renew(&everyone, &nodes, "Then run this command again with --finish.")
+                everyone.deployment.renew_nodes(&nodes)?;
+                list_files(&everyone, &nodes, "Then run this command again with --finish.")
             }
             Self::Authority { place, step, uptake } => {
                 let mut everyone = Everyone::open(&place.dir)?;
-                let then = match (step, everyone.deployment.next_authority_step()) {
+                let then = match (step, everyone.deployment.next_authority_step()?) {
                     (Step::Add, AuthorityStep::Add) => {
                         "Then issue and hand out every client file again, and run `switch`."
                     }
@@ -93,21 +97,20 @@ impl Command {
                     (Step::Drop, AuthorityStep::Drop) => {
                         "Then `plait admin rotate --finish` confirms that all have them."
                     }
-                    (_, next) => bail!("the next step is `{}`", format!("{next:?}").to_lowercase()),
+                    (_, next) => bail!("the next step is `{}`", next.name()),
                 };
                 let nodes = everyone.nodes();
-                if !matches!(step, Step::Add) {
+                if !matches!(step, Step::Add) && everyone.deployment.unfinished_authority_step()?.is_none() {
                     uptake.wait(&everyone, None).await?;
                 }
                 everyone.deployment.step_authority()?;
-                renew(&everyone, &nodes, then)
+                list_files(&everyone, &nodes, then)
             }
         }
     }
 }
 
-fn renew(everyone: &Everyone, nodes: &[NodeId], then: &str) -> Result<()> {
-    everyone.deployment.renew_nodes(nodes)?;
+fn list_files(everyone: &Everyone, nodes: &[NodeId], then: &str) -> Result<()> {
     nodes.iter().try_for_each(|&node| show::line(everyone.deployment.node_key_file(node).display()))?;
     eprintln!("Copy each file over the one on its node's machine. {then}");
     Ok(())
