@@ -174,6 +174,8 @@ pub struct LinkStatus {
     /// Since that site was last heard; `None` if this cutter never has.
     pub silent_s: Option<f64>,
     pub reachable: bool,
+    /// It is heard, but too few of its nodes run for it to confirm a flush.
+    pub lacks_majority: bool,
     /// The age of the newest cut of that site that is wholly visible here; `None` if there is none.
     pub lag_s: Option<f64>,
     /// Bytes that were visible there and are not here, as of when it was last heard.

@@ -79,6 +79,9 @@ impl Process {
         } else {
             original::sync_if_copied(dir)?;
         }
+        if let Err(error) = plait_store::mark_index(dir) {
+            tracing::warn!(%error, "cannot mark the index as this cluster's");
+        }
         let index_dir = dir.join("index");
         let setup = Setup {
             me,

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
-use plait_model::{NodeId, codec};
+use plait_model::{NodeId, ShardId, codec};
 
 use crate::directory;
 use crate::error::{Error, is_shortage};
@@ -15,6 +15,7 @@ const KNOWN_FORMATS: [&str; 13] = ["1", "2", "3", "4", "5", "6", "7", "8", "9", 
 const IDENTITY: &str = "identity";
 const COPY: &str = "identity.copy";
 const DRAFT: &str = "identity.new";
+const INDEX: &str = "index";
 
 /// Who opens a store.
 #[derive(Clone, Debug)]
@@ -83,12 +84,13 @@ pub fn establish(dir: &Path, owner: &Owner) -> Result<(), Error> {
     let found: Vec<_> = [&first, &copy].into_iter().flatten().filter_map(|it| Identity::parse(it)).collect();
     if found.is_empty() {
         return match first {
-            Err(error) if error.kind() == ErrorKind::NotFound => claim(dir, &text),
+            Err(error) if error.kind() == ErrorKind::NotFound => claim(dir, &text, check_index(dir, owner)?),
             Err(error) => Err(Error::at(&dir.join(IDENTITY))(error)),
             Ok(first) => Err(unknown(dir, &first)),
         };
     }
     found.into_iter().try_for_each(|identity| identity.check(dir, owner))?;
+    check_index(dir, owner)?;
     for (name, stored) in [(IDENTITY, first), (COPY, copy)] {
         match stored {
             Ok(stored) if stored == text => {}
@@ -105,6 +107,29 @@ pub fn establish(dir: &Path, owner: &Owner) -> Result<(), Error> {
         }
     }
     Ok(())
+}
+
+/// The index may be a volume of its own, so it has such a file too. Gives whether it does: earlier releases wrote none.
+fn check_index(dir: &Path, owner: &Owner) -> Result<bool, Error> {
+    let index = dir.join(INDEX);
+    match read(&index.join(IDENTITY))
+        .ok()
+        .and_then(|it| Identity::parse(&it))
+        .map(|it| it.check(&index, owner))
+    {
+        Some(Err(error @ Error::OtherCluster { .. })) => Err(error),
+        found => Ok(found.is_some()),
+    }
+}
+
+/// Marks the index in an open data directory as that directory's.
+pub fn mark_index(dir: &Path) -> io::Result<()> {
+    let (index, text) = (dir.join(INDEX), read(&dir.join(IDENTITY))?);
+    if read(&index.join(IDENTITY)).is_ok_and(|stored| stored == text) {
+        return Ok(());
+    }
+    fs::create_dir_all(&index)?;
+    directory::replace(&index.join(IDENTITY), &index.join(DRAFT), text.as_bytes())
 }
 
 fn read(path: &Path) -> io::Result<String> {
@@ -130,13 +155,20 @@ fn overwrite(path: &Path, text: &str) -> io::Result<()> {
     file.sync_all()
 }
 
-fn claim(dir: &Path, text: &str) -> Result<(), Error> {
+fn claim(dir: &Path, text: &str, is_index_marked: bool) -> Result<(), Error> {
     let failed = Error::at(dir);
     for entry in fs::read_dir(dir).map_err(failed)? {
         let name = entry.map_err(failed)?.file_name();
         if !matches!(name.to_str(), Some("audit" | "index" | "lost+found" | DRAFT)) {
             return Err(Error::Foreign { dir: dir.into(), entry: name.into() });
         }
+    }
+    let is_shard =
+        |entry: &fs::DirEntry| entry.file_name().to_str().is_some_and(|it| it.parse::<ShardId>().is_ok());
+    if !is_index_marked
+        && fs::read_dir(dir.join(INDEX)).into_iter().flatten().flatten().any(|it| is_shard(&it))
+    {
+        return Err(Error::Foreign { dir: dir.into(), entry: INDEX.into() });
     }
     // No later start syncs the parent.
     directory::sync(&dir.join("..")).map_err(failed)?;

@@ -45,7 +45,11 @@ use plait_model::{LaneId, Offset};
 
 use crate::{ballast::Ballast, directory::Directory, disk::Disk, register::Registers};
 pub use crate::{
-    compat::earlier::Earlier, error::Error, identity::Owner, options::Options, space::SpaceUsed,
+    compat::earlier::Earlier,
+    error::Error,
+    identity::{Owner, mark_index},
+    options::Options,
+    space::SpaceUsed,
 };
 
 /// Dropping a store finishes its queued jobs and waits for its threads, so do not drop it while

@@ -1,4 +1,3 @@
-# xfail
 """Machines are used again for a new cluster. Of the old cluster's data directories only `index/` is left, as when that is a volume of
 its own, or when the operator removes just what the node complains of. The nodes must refuse those directories, or the new cluster
 must serve its own files and no others. The control leaves nothing of the old directories."""

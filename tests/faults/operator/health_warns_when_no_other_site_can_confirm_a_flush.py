@@ -1,4 +1,3 @@
-# xfail
 """Of two sites with two nodes each, Brisk loses a node, and with it its majority. Every flush at Arden now fails.
 `plait health` there must warn of that, and `--strict` must fail. With `control`, Brisk loses both nodes."""
 

@@ -1,4 +1,3 @@
-# xfail
 """Arden is the only site. Dunmore is added, and fills over a slow link. Arden must go before that is done, so the
 operator retires it with `--force` while it still runs. `retire` must then let Dunmore serve reads, or say that it has
 not. With `control`, Arden is stopped first."""

@@ -1,4 +1,3 @@
-# xfail
 """`place` is killed while it takes Brisk away from one container, which stays closed to writes there. `plait health` must not tell the operator to run
 `retire`, which ends the whole site for good. In the control the command is not killed."""
 

@@ -267,6 +267,7 @@ fn links(cx: &Context, sites: &Sites, cut: &Cut) -> Vec<LinkStatus> {
             site: site.name.clone(),
             silent_s: other.heard.map(age),
             reachable: sites.is_reachable(cx.now(), site.id),
+            lacks_majority: sites.is_reachable(cx.now(), site.id) && !other.has_majority(),
             lag_s: other.covered_at.map(age),
             lag_bytes: lead(&other.cut, cut),
             lead_bytes: lead(cut, &other.cut),

@@ -97,6 +97,7 @@ impl Status {
             let longer = |own: Option<f64>, theirs| own.zip(theirs).map(|(own, theirs)| own.max(theirs));
             (own.silent_s, own.lag_s) = (longer(own.silent_s, link.silent_s), longer(own.lag_s, link.lag_s));
             own.reachable &= link.reachable;
+            own.lacks_majority |= link.lacks_majority;
             own.lag_bytes += link.lag_bytes;
             own.lead_bytes += link.lead_bytes;
         }

@@ -255,7 +255,9 @@ impl Cluster {
     /// Every site, through the nodes that keep the topology.
     pub fn main(&self) -> Zone {
         let (dir, cluster) = (self.dir.clone(), self.written().clone());
-        let session = |it: &Reached| Some((cluster.site_named(&it.name)?.id, it.session.clone()));
+        let session = |it: &Reached| {
+            Some((cluster.site_named(&it.name).filter(|site| !site.retired)?.id, it.session.clone()))
+        };
         let sessions = self.sites.iter().filter_map(session).collect();
         Zone { dir, id: ZoneId::DEFAULT, departure: None, topology: cluster.clone(), cluster, sessions }
     }
@@ -264,7 +266,7 @@ impl Cluster {
     pub async fn zone(&self, id: ZoneId) -> Zone {
         let mut zone = Zone { id, topology: self.written().zone_topology(id), ..self.main() };
         if id == ZoneId::DEFAULT {
-            zone.sessions.retain(|&site, _| self.written().main_zone(site) == id);
+            zone.sessions.retain(|&site, _| self.written().id_in(id, site).is_some());
             return zone;
         }
         let open = async |site: &Site| match zone.session_in(site, ANY_CONTAINER).await {

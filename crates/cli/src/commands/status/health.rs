@@ -25,7 +25,7 @@ const DECLARE: &str = "Bring back a node or a disk that has the data. If none is
 const REACH: &str =
     "Check the link and that site's nodes. If it is gone for good, run `plait admin retire DIR SITE`.";
 const WAIT: &str = "Wait: the site mends this by itself.";
-const CLOSED: &str = "`plait admin retire` has closed it to writes; if that was killed, run it again or run `plait admin apply`";
+const CLOSED: &str = "a `plait admin place` or `retire` has closed it to writes; if that was killed, `plait admin apply` opens it";
 
 #[derive(clap::Args)]
 pub struct Health {
@@ -231,7 +231,10 @@ fn warnings(status: &Status, topology: &Topology, without: &[String]) -> Vec<Pro
     let (short, gone) =
         (status.short_of_copies_bytes, status.gone_bytes.saturating_sub(status.declared_bytes));
     let started = status.nodes.iter().filter(|node| node.up && node.in_doubt).map(|node| &node.name);
-    let is_cut_off = !status.links.is_empty() && status.links.iter().all(|link| !link.reachable);
+    let is_cut_off =
+        !status.links.is_empty() && status.links.iter().all(|link| !link.reachable || link.lacks_majority);
+    let weak = Vec::from_iter(status.links.iter().filter(|link| link.lacks_majority).map(|link| &link.site));
+    let which = if weak.is_empty() { "" } else { " with a majority" };
     let warnings = [
         (listed("down", down.collect()), START),
         (
@@ -248,7 +251,8 @@ fn warnings(status: &Status, topology: &Topology, without: &[String]) -> Vec<Pro
             "Add a node, or run `plait admin undrain DIR NODE`.",
         ),
         (listed("not heard", silent.collect()), REACH),
-        (is_cut_off.then(|| "flushes fail until it hears another site".into()), REACH),
+        (listed("without a majority", weak), START),
+        (is_cut_off.then(|| format!("flushes fail until it hears another site{which}")), REACH),
         ((short > 0).then(|| format!("{} short of copies", ByteSize(short))), WAIT),
         ((!status.index_complete).then(|| "the index is short of replicas".into()), WAIT),
         ((!status.missing.is_empty()).then(|| "no node in reach holds some of the data".into()), DECLARE),
