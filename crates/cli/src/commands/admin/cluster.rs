@@ -1,7 +1,7 @@
 //! A deployment directory together with the running cluster that it describes.
 //!
 //! A change goes to the directory first and to the cluster second, and starts only when the two agree.
-//! So no version is ever given two meanings, and an interrupted change shows as one still to apply.
+//! So no version is ever given two meanings. A copy in `topology.sending` tells an interrupted change from an edit.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -13,12 +13,12 @@ use plait_model::access::Policy;
 use plait_model::status::Status;
 use plait_model::topology::{Member, Site, ZoneId};
 use plait_model::{NodeId, Topology};
-use plait_net::config::ClientConfig;
+use plait_net::config::{ClientConfig, load_topology, save_topology};
 use plait_net::deploy::{self, Deployment};
 use tokio::time::timeout;
 
-use super::room;
 use super::zone::Zone;
+use super::{changes, room};
 use crate::remote::{self, ANY_CONTAINER};
 
 /// How long a site may take to answer before a command goes on without it.
@@ -41,6 +41,31 @@ impl Cluster {
     pub async fn open(dir: &Path) -> Result<Self> {
         let mut cluster = Self { dir: dir.into(), deployment: Deployment::open(dir)?, sites: Vec::new() };
         cluster.reach().await?;
+        Ok(cluster)
+    }
+
+    /// Like [`Self::open`], for a command that changes the topology. It first settles the change of one that was interrupted.
+    pub async fn resume(dir: &Path) -> Result<Self> {
+        let mut cluster = Self::open(dir).await?;
+        let (written, running) = (cluster.written().clone(), cluster.running().clone());
+        if written.version <= running.version
+            || !load_topology(&cluster.sending()).is_ok_and(|it| it == written)
+        {
+            return Ok(cluster);
+        }
+        if changes::between(&running, &written)?.iter().all(|change| !change.risky) {
+            eprintln!("plait: sending the change of an interrupted command first");
+            cluster.install(written).await?;
+        } else if running
+            .live_sites()
+            .all(|site| written.is_retired(site.id) || cluster.session(&site.name).is_ok())
+        {
+            // Its proof is stale, and no site that it was meant for has taken it.
+            eprintln!("plait: dropping the change of an interrupted command first");
+            cluster.prepare(Topology { version: written.version + 1, ..running })?;
+            cluster.reach().await?;
+            cluster.install(cluster.written().clone()).await?;
+        }
         Ok(cluster)
     }
 
@@ -120,7 +145,7 @@ impl Cluster {
 
     pub async fn install(&mut self, topology: Topology) -> Result<()> {
         self.check_delivery(&topology).await?;
-        self.save(topology)?;
+        self.prepare(topology)?;
         let topology = self.written();
         let sites: Vec<_> = self.recipients(topology).collect();
         let outcomes = join_all(sites.iter().map(|site| send(&site.session, topology))).await;
@@ -135,6 +160,7 @@ impl Cluster {
             "the change is in {} only: `plait admin apply` sends it again, and `plait admin pull` drops it",
             self.file().display()
         );
+        std::fs::remove_file(self.sending())?;
         self.withdraw_removed_nodes().await
     }
 
@@ -241,6 +267,15 @@ impl Cluster {
             "{name} is outbound only and would never hear of this: add the new gateway first, and then drop the old"
         );
         Ok(())
+    }
+
+    fn sending(&self) -> PathBuf {
+        self.dir.join("topology.sending")
+    }
+
+    fn prepare(&mut self, topology: Topology) -> Result<()> {
+        save_topology(&self.sending(), &topology)?;
+        self.save(topology)
     }
 
     pub fn save(&mut self, topology: Topology) -> Result<()> {

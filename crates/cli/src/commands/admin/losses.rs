@@ -44,7 +44,7 @@ pub struct DeclareLost {
 
 impl DeclareLost {
     pub async fn run(self) -> Result<()> {
-        let (mut cluster, lane) = (Cluster::open(&self.place.dir).await?, self.lane);
+        let (mut cluster, lane) = (Cluster::resume(&self.place.dir).await?, self.lane);
         let (mut topology, mut zone, mut statuses) = (cluster.agreed()?, ZoneId::DEFAULT, Vec::new());
         for candidate in cluster.zones(None).await {
             if self.listed(&statuses, |_| true).is_empty() {

@@ -191,28 +191,28 @@ impl Command {
             Self::Keys(command) => command.run().await,
             Self::Pull { place } => pull(Cluster::open(&place.dir).await?),
             Self::Drain { node, wait } => {
-                nodes::drain(Cluster::open(&node.place.dir).await?, &node.name, &wait).await
+                nodes::drain(Cluster::resume(&node.place.dir).await?, &node.name, &wait).await
             }
             Self::Undrain { node } => {
-                let mut cluster = Cluster::open(&node.place.dir).await?;
+                let mut cluster = Cluster::resume(&node.place.dir).await?;
                 nodes::set_state(&mut cluster, &node.name, MemberState::Active).await
             }
             Self::Remove { node, force, confirm } => {
-                nodes::remove(Cluster::open(&node.place.dir).await?, &node.name, force, &confirm).await
+                nodes::remove(Cluster::resume(&node.place.dir).await?, &node.name, force, &confirm).await
             }
             Self::Shards { place, site, count, wait } => {
-                let mut cluster = Cluster::open(&place.dir).await?;
+                let mut cluster = Cluster::resume(&place.dir).await?;
                 sites::set_shards(&mut cluster, &site, count).await?;
                 nodes::settle(cluster, Some(&site), &wait).await
             }
             Self::Cap { place, from, to, mbit, one_way } => {
-                wan::set_cap(Cluster::open(&place.dir).await?, &from, &to, mbit, one_way).await
+                wan::set_cap(Cluster::resume(&place.dir).await?, &from, &to, mbit, one_way).await
             }
             Self::Gateways { place, site, gateways } => {
-                wan::set_gateways(Cluster::open(&place.dir).await?, &site, &gateways).await
+                wan::set_gateways(Cluster::resume(&place.dir).await?, &site, &gateways).await
             }
             Self::Retire { place, site, force, confirm } => {
-                sites::retire(Cluster::open(&place.dir).await?, &site, force, &confirm).await
+                sites::retire(Cluster::resume(&place.dir).await?, &site, force, &confirm).await
             }
             Self::Vouch { place, site } => sites::vouch(&place.dir, &site).await,
             Self::Place(command) => command.run().await,

@@ -70,7 +70,7 @@ async fn eventually<T>(check: impl AsyncFn() -> Result<T>) -> Result<T> {
 
 impl Command {
     pub async fn run(self) -> Result<()> {
-        let mut cluster = Cluster::open(&self.place.dir).await?;
+        let mut cluster = Cluster::resume(&self.place.dir).await?;
         let mut topology = cluster.agreed()?;
         let sites = self.sites.iter().map(|name| Ok(sites::find(&mut topology, name.trim())?.id));
         let (sites, names) = (sites.collect::<Result<BTreeSet<_>>>()?, listed(&self.containers, ", "));
