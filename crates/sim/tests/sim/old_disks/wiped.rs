@@ -27,12 +27,16 @@ fn restore_beside_empty_disks(sim: &Sim, disks: Vec<(NodeId, Disk)>, disk: usize
     restore(sim, disks.into_iter().skip(disk).take(1).collect());
 }
 
-/// The site is cut off and vouched for, so it publishes all that this disk's cut has.
-async fn vouch_for_one_old_disk(sim: &Sim, disks: Vec<(NodeId, Disk)>, disk: usize) {
+/// The site is cut off and vouched for beside an absent node, which may have what its other disks lack. So it publishes all
+/// that their cut has. That node then gets an empty disk.
+async fn vouch_without_one_old_disk(sim: &Sim, mut disks: Vec<(NodeId, Disk)>, disk: usize) {
     let apart = sim.world().isolate(SiteId(1));
-    restore_beside_empty_disks(sim, disks, disk);
+    let (absent, _) = disks.remove(disk);
+    sim.world().replace_disk(absent, None);
+    restore(sim, disks);
     sim.sleep(SOON).await;
     assert!(sim.vouch(SiteId(1)).await);
+    sim.world().start(absent);
     sim.world().heal(apart);
 }
 
@@ -89,7 +93,7 @@ fn a_published_rename_that_comes_back_without_its_bytes_is_reported_and_holds_no
     for disk in 0..3 {
         case(&[BRIEF, Shape { remote_copies: 1, ..BRIEF }], async move |sim| {
             let disks = disks_from_before_a_wipe(sim).await;
-            vouch_for_one_old_disk(sim, disks, disk).await;
+            vouch_without_one_old_disk(sim, disks, disk).await;
             sim.sleep(AGES).await;
             // One of the disks has only the cut.
             sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
@@ -111,8 +115,8 @@ fn a_published_rename_that_comes_back_without_its_bytes_is_reported_and_holds_no
     assert!(GONE.get() > 0, "every disk with the rename had its bytes too");
 }
 
-/// Runs `script` on three sites, after each disk in turn has brought such a rename back to the second. It says
-/// whether that disk left the rename without its bytes, which at least one must.
+/// Runs `script` on three sites, after such a rename has come back to the second without each disk in turn. It says
+/// whether that left the rename without its bytes, which at least one must.
 fn after_a_rename_came_back(searches_end: bool, script: impl AsyncFn(&Sim) -> bool + Copy + 'static) {
     thread_local!(static METADATA_ONLY: Cell<u32> = const { Cell::new(0) });
     METADATA_ONLY.set(0);
@@ -122,7 +126,7 @@ fn after_a_rename_came_back(searches_end: bool, script: impl AsyncFn(&Sim) -> bo
             sim.world().lose(move |from, _, it| {
                 !searches_end && from.site.0 == 2 && matches!(it, Message::Sweep(Sweep::Refill { .. }))
             });
-            vouch_for_one_old_disk(sim, disks, disk).await;
+            vouch_without_one_old_disk(sim, disks, disk).await;
             sim.sleep(AGES).await;
             sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
             sim.sleep(SOON).await;
