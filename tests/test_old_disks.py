@@ -155,6 +155,7 @@ def restore_two_sites(cluster, clock):
     cluster.dev("partition", "corvel")
     restore(cluster, nodes)
     start(cluster, nodes, clock)
+    cluster.admin("vouch", "brisk")
 
 
 @pytest.mark.parametrize("clock", ["+0", "-1h"])

@@ -12,7 +12,7 @@ import shutil
 import sys
 import time
 
-from rig import CLUSTER, A, at, attempt, check, dev, kill, start, up, verdict
+from rig import CLUSTER, A, at, attempt, check, dev, kill, run, start, up, verdict
 
 COUNT, TWO = 12, "two-sites" in sys.argv
 
@@ -61,6 +61,7 @@ load("older", *A)
 dev("heal")
 dev("up")
 if not TWO:
+    run("plait", "admin", "vouch", CLUSTER, "arden", check=True)
     with at() as user:
         user.delete("drafts", recursive=True)
 time.sleep(20)
