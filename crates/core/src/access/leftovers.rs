@@ -63,7 +63,13 @@ impl Searches {
         self.answer(cx, question, None);
         if with_misplaced && self.reading_for.replace(question) != Some(question) {
             let call = cx.next_id();
-            cx.read_own(Purpose::Containers, call, Container::snapshots(), At::Latest, Read::Containers);
+            cx.read_own(
+                Purpose::Containers,
+                call,
+                Container::snapshots(),
+                At::Latest,
+                Read::Containers { only_shown: false },
+            );
         }
     }
 
