@@ -128,7 +128,7 @@ impl Context {
         let founders = topology.sites.iter().map(|site| site.id).filter(|_| topology.version == 1);
         let mut rng = StdRng::from_seed(setup.seed);
         let mut pledged = setup.disk.pledge.unwrap_or_default();
-        let cuts = Cuts::new(setup.disk.cut, setup.disk.elsewhere);
+        let cuts = Cuts::new(setup.disk.cut, setup.disk.seen, setup.disk.elsewhere);
         // A site that left while it was filling will never reach the others' floor, and has freed nothing by it.
         let has_left =
             whole.site_behind(zone, here).is_some_and(|site| whole.id_in(zone, site) != Some(here));
