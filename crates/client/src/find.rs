@@ -126,6 +126,17 @@ impl Reader {
         self.find_many([name.as_ref()], last).await?.pop().ok_or_else(unexpected)?
     }
 
+    /// What `own` leads to if it is a link that leads anywhere, and otherwise itself.
+    pub async fn through_link(&self, own: Stat) -> Result<Stat> {
+        if own.kind != Kind::Symlink {
+            return Ok(own);
+        }
+        match self.find(&own.path, Last::Follow).await {
+            Err(error) if error.leads_nowhere() => Ok(own),
+            found => found,
+        }
+    }
+
     /// What a copy of `name` is made of. A link stands for the regular file that it leads to, if there is one.
     pub async fn find_source(&self, name: &[u8]) -> Result<Stat> {
         let own = self.find(name, Last::Keep).await?;

@@ -1,6 +1,6 @@
 //! A container's past: reading it as of a time, who changed what, and where two sites did so without seeing each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::UNIX_EPOCH;
 
 use plait_model::history::{Action, AsOf, HistoryQuery, Step, Steps, times};
@@ -14,7 +14,7 @@ use plait_protocol::Error;
 use plait_protocol::wire::client::{At, Call, Read, Value};
 
 use crate::port::unexpected;
-use crate::{Reader, Result, Session};
+use crate::{Last, Reader, Result, Session};
 
 /// A time at which to read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -141,6 +141,26 @@ impl Reader {
         let order = |step: &Step| (step.key, !step.action.removes());
         all.sort_unstable_by(|(a, one), (b, other)| (order(one), a).cmp(&(order(other), b)));
         view.describe(all).await
+    }
+
+    /// [`Self::history`] of all that `name` can mean: its very path, a link that it ends in, and what it leads to now.
+    pub async fn history_through_links(&self, name: &[u8]) -> Result<Vec<Changed>> {
+        let (given, view) = (Path::dir(name)?, self.fixed().await?);
+        let mut paths = BTreeSet::from([given.clone()]);
+        for last in [Last::Keep, Last::Follow] {
+            match view.locate(&given, last).await {
+                Err(error) if error.leads_nowhere() => {}
+                place => _ = paths.insert(place?.path),
+            }
+        }
+        let mut all = Vec::new();
+        for path in &paths {
+            if paths.iter().all(|other| other == path || path.below(other).is_none()) {
+                all.extend(view.history(path).await?);
+            }
+        }
+        all.sort_by_key(|change| change.time);
+        Ok(all)
     }
 
     /// The last change of a file that this reader has given. A directory that exists only through its children has none.

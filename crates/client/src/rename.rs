@@ -6,6 +6,7 @@ mod links;
 mod own_put;
 mod parts;
 mod removal;
+mod replica;
 mod writers;
 
 use std::collections::BTreeSet;

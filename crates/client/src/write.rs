@@ -236,8 +236,8 @@ impl Upload {
         })
     }
 
-    /// Makes the upload consist of `extents`, in that order. A writer can so change bytes that it has sent.
-    pub async fn arrange(&mut self, extents: &[Extent]) -> Result<()> {
+    /// Like [`Self::settle`], and it leaves no block to travel with the commit.
+    pub(crate) async fn stage_all(&mut self) -> Result<()> {
         self.check_whole()?;
         self.torn = true;
         if !self.gathering.is_empty() {
@@ -248,6 +248,14 @@ impl Upload {
         }
         self.stage_packed(0).await?;
         self.await_staged(0).await?;
+        self.torn = false;
+        Ok(())
+    }
+
+    /// Makes the upload consist of `extents`, in that order. A writer can so change bytes that it has sent.
+    pub async fn arrange(&mut self, extents: &[Extent]) -> Result<()> {
+        self.stage_all().await?;
+        self.torn = true;
         let mut starts = vec![0];
         for (piece, _) in &self.pieces {
             starts.push(starts[starts.len() - 1] + piece.size());

@@ -41,6 +41,8 @@ fn action_of(change: Change) -> Action {
     let departs = change.departure().is_some();
     match change.split_file().0 {
         Change::Put { mut attrs, .. } => match (origin::take(&mut attrs.meta), attrs.kind) {
+            // A regular file that is moved has an origin. Copies and restores expect vacant paths too.
+            (None, Kind::File) => Action::Put,
             _ if vacant::find(&attrs.meta).is_some() => Action::Arrive,
             (Some(identity), _) if identity.is_link => Action::Link,
             (Some(_), _) => Action::Arrive,

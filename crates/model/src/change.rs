@@ -29,6 +29,20 @@ pub fn meta_bytes(meta: &Meta) -> usize {
     shown.map(|(name, value)| name.len() + value.len()).sum()
 }
 
+/// Deals metadata, or changes to it, into as much as one operation carries.
+pub fn meta_shares<V>(meta: BTreeMap<String, V>, len: impl Fn(&V) -> usize) -> Vec<BTreeMap<String, V>> {
+    let (mut shares, mut bytes) = (vec![BTreeMap::new()], 0);
+    for (name, value) in meta {
+        bytes += name.len() + len(&value);
+        if bytes > limits::META {
+            bytes = name.len() + len(&value);
+            shares.push(BTreeMap::new());
+        }
+        shares.last_mut().expect("there is always one").insert(name, value);
+    }
+    shares
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
     #[default]

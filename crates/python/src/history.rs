@@ -60,7 +60,7 @@ impl History {
 
     #[staticmethod]
     fn changes<'py>(py: Python<'py>, connection: &Connection, path: &[u8]) -> PyResult<Vec<Fields<'py>>> {
-        Ok(each(py, block(py, connection.session(py)?.latest().history(path))?))
+        Ok(each(py, block(py, connection.session(py)?.latest().history_through_links(path))?))
     }
 
     #[staticmethod]

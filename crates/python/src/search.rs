@@ -34,7 +34,7 @@ impl Search {
         let filter = Filter { name, larger, smaller, newer: newer?, older: older?, meta };
         let matches = block(py, async {
             let view = reader.fixed().await?;
-            view.search(view.find(path, Last::Keep).await?, filter, user).await
+            view.search(view.through_link(view.find(path, Last::Keep).await?).await?, filter, user).await
         });
         Ok(Items::new(Source::Matches(matches?)))
     }
@@ -50,7 +50,7 @@ impl Search {
         let reader = reader.inner(py)?;
         let sums = block(py, async {
             let view = reader.fixed().await?;
-            view.sums(&view.find(path, Last::Keep).await?, depth, drop).await
+            view.sums(&view.through_link(view.find(path, Last::Keep).await?).await?, depth, drop).await
         })?;
         Ok(sums.iter().map(|(path, sum)| (PyBytes::new(py, path.as_bytes()), sum.files, sum.bytes)).collect())
     }

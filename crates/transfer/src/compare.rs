@@ -5,10 +5,11 @@
 use std::path::{Path as LocalPath, PathBuf};
 use std::pin::pin;
 
-use futures::{Stream, TryFutureExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use plait_client::{Attrs, Bytes, Path, Reader, Stat};
 use tokio::io::AsyncReadExt;
 
+use crate::batch::{self, AT_ONCE, Work};
 use crate::{Error, Result};
 
 const READ: usize = 1 << 20;
@@ -70,6 +71,26 @@ pub async fn are_same(
             (left, right) => return left == right,
         }
     }
+}
+
+/// Those of `files`, which are in `view`, whose paths have other bytes in `other`.
+pub async fn differing(view: &Reader, other: &Reader, files: Vec<Stat>) -> Result<Vec<Stat>> {
+    let compare = |work: Work<Stat>| async move {
+        match work {
+            Work::Batch(batch) => {
+                let paths: Vec<_> = batch.iter().map(|stat| stat.path.clone()).collect();
+                let mut others = other.get_many(paths).await.unwrap_or_default().into_iter();
+                let files = batch::fetch(view, batch).await?.into_iter();
+                let files = files.filter(|(_, data)| others.next().flatten().as_ref() != Some(data));
+                Ok(files.map(|(stat, _)| stat).collect())
+            }
+            Work::Stream(stat) => {
+                let is_same = are_same(stored(view, &stat.path), stored(other, &stat.path)).await;
+                Ok(Vec::from_iter((!is_same).then_some(stat)))
+            }
+        }
+    };
+    stream::iter(batch::divide(files, |stat| stat.size)).map(compare).buffered(AT_ONCE).try_concat().await
 }
 
 #[cfg(test)]

@@ -1,14 +1,23 @@
 //! Brings back what a container had at an earlier time. It copies the bytes, since history may free them at any moment.
+//!
+//! A first look at a path only spares needless copying. What decides is the look under the path's claim, once the bytes are at hand.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Mutex;
 
 use futures::{StreamExt, TryStreamExt, future};
-use plait_client::{Error, Kind, Last, Path, Place, Prepared, Reader, Session, Stat, Write};
+use plait_client::{Claim, Error, Hold, Kind, Last, Path, Pending, Reader, Session, Stat, Upload};
+use plait_model::change::{MetaChanges, meta_shares};
+use plait_model::path::ancestors;
+use plait_model::{Change, Meta, OrderKey};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::batch::{self, AT_ONCE, Work, blocking};
+use crate::batch::{self, AT_ONCE, Work};
 use crate::merge::set_mtimes;
-use crate::{Progress, Result};
+use crate::{Compare, Progress, Result, compare};
+
+/// How many names it holds at a time. Each can take two of the session's locks.
+const CLAIMS: usize = 2048;
 
 /// Counts of files, links and directories.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,58 +32,53 @@ struct Notes {
     counts: Restored,
     /// The mtime of each directory, which filling it moves.
     dir_times: Vec<(Path, Option<i64>)>,
-    /// The files with hard links that are being restored, by a hash of where they began.
-    linked: HashMap<u64, Vec<Stat>>,
-    /// Their other names, each after the first.
-    links: Vec<(Path, Path)>,
-    /// The wanted paths at which somebody else has made a file since.
-    taken: BTreeSet<Path>,
+    /// The wanted names of each file with hard links, by a hash of where it began. All but the first wait for the end.
+    linked: HashMap<u64, Vec<Vec<Stat>>>,
+    /// The put that has brought back such a name.
+    puts: HashMap<Path, OrderKey>,
 }
 
 struct Restoring<'a> {
     past: &'a Reader,
     session: Session,
+    top: Path,
     overwrites: bool,
-    /// Nothing was left of the tree, so all of it is wanted.
-    is_gone: bool,
     progress: &'a Progress,
+    claims: Semaphore,
     notes: Mutex<Notes>,
 }
 
-/// Puts `top` and all below it back as `past` shows them, where they are missing. It replaces a file only if it
-/// `overwrites`, and removes none.
+/// Puts `top`, all below it and the directories above it back as `past` shows them, where they are missing. It replaces a
+/// file only if it `overwrites`, and removes none. A link that has not changed since stands for what it led to.
 pub async fn restore(
     past: &Reader,
-    top: Stat,
+    mut top: Stat,
     session: &Session,
     overwrites: bool,
     progress: &Progress,
 ) -> Result<Restored> {
-    let place = session.look_up(vec![top.path.clone()], Last::Keep).await?.remove(0);
-    let is_gone = occupant(&top.path, place)?.is_none();
+    if top.kind == Kind::Symlink && session.latest().stat_many([&top.path]).await? == [Some(top.clone())] {
+        top = past.through_link(top).await?;
+    }
     let restoring = &Restoring {
         past,
         session: session.in_order(),
+        top: top.path.clone(),
         overwrites,
-        is_gone,
         progress,
+        claims: Semaphore::new(CLAIMS),
         notes: Mutex::default(),
     };
-    let wanted = batch::list_tree(past, top, progress)?.and_then(|page| restoring.wanted(page)).boxed();
+    if restoring.occupants(std::slice::from_ref(&top)).await?.remove(0)?.is_none() {
+        restoring.make_parents().await?;
+    }
+    let wanted = batch::list_tree(past, top, progress)?.and_then(|page| restoring.begin(page)).boxed();
     batch::divide_pages(wanted).try_for_each_concurrent(AT_ONCE, |work| restoring.copy(work)).await?;
     restoring.finish().await
 }
 
-fn occupant(path: &Path, place: plait_client::Result<Place>) -> Result<Option<Stat>> {
-    match place {
-        Ok(place) if place.path == *path => Ok(place.stat),
-        _ => Err(Error::Invalid(format!("{path:?} now lies below a file or a link")).into()),
-    }
-}
-
-/// A restored file is a new one, so only its attributes can tell that it has been restored already.
 fn is_alike(old: &Stat, now: &Stat) -> bool {
-    (old.attrs(), old.size) == (now.attrs(), now.size)
+    Compare::Bytes.is_alike(now, &old.attrs(), old.size)
 }
 
 impl Restoring<'_> {
@@ -82,90 +86,113 @@ impl Restoring<'_> {
         self.notes.lock().expect("no holder panics")
     }
 
-    /// Those of a page that are to be copied.
-    async fn wanted(&self, mut page: Vec<Stat>) -> Result<Vec<Stat>> {
-        page.retain(|stat| stat.last.is_some());
-        let paths: Vec<_> = page.iter().map(|stat| stat.path.clone()).collect();
-        let places = match self.is_gone || paths.is_empty() {
-            true => paths.into_iter().map(|path| Ok(Place { path, stat: None, linked: None })).collect(),
-            false => self.session.look_up(paths, Last::Keep).await?,
-        };
-        let mut wanted = Vec::new();
-        for (old, place) in page.into_iter().zip(places) {
-            match occupant(&old.path, place).and_then(|now| self.replaces(&old, now)) {
-                Ok(replaces) => wanted.extend((replaces && !self.is_further_link(&old)).then_some(old)),
-                Err(error) => self.progress.settle(Err(error))?,
-            }
-        }
-        Ok(wanted)
+    /// What has the path of each now.
+    async fn occupants(&self, files: &[Stat]) -> Result<Vec<Result<Option<Stat>>>> {
+        let paths: Vec<_> = files.iter().map(|stat| stat.path.clone()).collect();
+        let places = self.session.look_up(paths.clone(), Last::Keep).await?;
+        let occupants = paths.into_iter().zip(places).map(|(path, place)| match place {
+            Ok(place) if place.path == path => Ok(place.stat),
+            _ => Err(Error::Invalid(format!("{path:?} now lies below a file or a link")).into()),
+        });
+        Ok(occupants.collect())
     }
 
-    fn replaces(&self, old: &Stat, now: Option<Stat>) -> Result<bool> {
-        let Some(now) = now else { return Ok(true) };
-        match (old.is_dir(), now.is_dir()) {
+    /// Without their records, the directories above the top would come back open to all.
+    async fn make_parents(&self) -> Result<()> {
+        let above: Vec<_> = ancestors(self.top.as_bytes()).filter_map(|dir| Path::file(dir).ok()).collect();
+        let (then, now) =
+            (self.past.stat_many(above.clone()).await?, self.session.latest().stat_many(above).await?);
+        let has_record =
+            |dir: &Option<Stat>| dir.as_ref().is_some_and(|dir| dir.is_dir() && dir.last.is_some());
+        let lost = then.into_iter().zip(now).filter(|(then, now)| has_record(then) && !has_record(now));
+        let mut dirs: Vec<_> = lost.filter_map(|(then, _)| then).collect();
+        self.past.add_entry_times(&mut dirs).await?;
+        self.copy(Work::Batch(dirs)).await
+    }
+
+    /// Makes the directories of a page, so that no file shows in one that lacks its mode. Gives the files to copy.
+    async fn begin(&self, mut page: Vec<Stat>) -> Result<Vec<Stat>> {
+        page.retain(|stat| stat.last.is_some());
+        let occupants = self.occupants(&page).await?;
+        let (mut wanted, mut alike) = (Vec::new(), Vec::new());
+        for (old, now) in page.into_iter().zip(occupants) {
+            match now {
+                Ok(Some(now)) if now == old => {}
+                Ok(Some(now)) if is_alike(&old, &now) => alike.push(old),
+                now => wanted.extend(self.admits(&old, now)?.then_some(old)),
+            }
+        }
+        // A restored file is a new one, so only its bytes can tell that it has been restored already.
+        for old in compare::differing(self.past, &self.session.latest(), alike).await? {
+            wanted.extend(self.replaces_changed().then_some(old));
+        }
+        let (dirs, mut files): (Vec<_>, Vec<_>) = wanted.into_iter().partition(Stat::is_dir);
+        for work in batch::divide(dirs, |_| 0) {
+            self.copy(work).await?;
+        }
+        files.retain(|file| !self.is_further_link(file));
+        Ok(files)
+    }
+
+    fn replaces_changed(&self) -> bool {
+        self.notes().counts.kept += u64::from(!self.overwrites);
+        self.overwrites
+    }
+
+    /// Whether `old` may take its path from what is there `now`. If not, that is counted or reported.
+    fn admits(&self, old: &Stat, now: Result<Option<Stat>>) -> Result<bool> {
+        let replaces = |now: Stat| match (old.is_dir(), now.is_dir()) {
             (true, true) if now.last.is_none() => Ok(!now.hides_file()),
             (true, true) => Ok(self.overwrites && (old.mode, &old.meta) != (now.mode, &now.meta)),
-            _ if !self.overwrites => {
-                self.notes().counts.kept += u64::from(!is_alike(old, &now));
-                Ok(false)
-            }
-            (false, true) => Err(Error::IsDirectory(now.path).into()),
-            (true, false) => Err(Error::NotDirectory(now.path).into()),
-            (false, false) => Ok(*old != now),
-        }
-    }
-
-    /// Keeps it for the end if it is another name of a file that is being restored.
-    fn is_further_link(&self, file: &Stat) -> bool {
-        let Some(identity) = file.identity().filter(|_| file.ties != Default::default()) else {
-            return false;
+            (false, true) if self.overwrites => Err(Error::IsDirectory(now.path).into()),
+            (true, false) if self.overwrites => Err(Error::NotDirectory(now.path).into()),
+            _ => Ok(self.replaces_changed()),
         };
-        let Notes { linked, links, .. } = &mut *self.notes();
-        let known = linked.entry(identity.root).or_default();
-        let first = known
-            .iter()
-            .find(|first| first.is_akin_to(file) && is_alike(first, file))
-            .map(|it| it.path.clone());
-        known.extend(first.is_none().then(|| file.clone()));
-        first.map(|first| links.push((first, file.path.clone()))).is_some()
+        now.and_then(|now| now.map_or(Ok(true), replaces))
+            .or_else(|error| self.progress.settle(Err(error)).map(|()| false))
     }
 
-    /// Looks again, just before the puts: copying a tree can take hours.
-    async fn taken_meanwhile(&self, files: Vec<&Stat>) -> Result<BTreeSet<Path>> {
-        let mut taken = BTreeSet::new();
-        if self.overwrites || files.is_empty() {
-            return Ok(taken);
+    /// Keeps it for the end if it is another name of a file that is being restored, with the same bytes.
+    fn is_further_link(&self, file: &Stat) -> bool {
+        let Some(identity) = file.identity().filter(|_| !file.ties.names().is_empty()) else { return false };
+        let mut notes = self.notes();
+        let known = notes.linked.entry(identity.root).or_default();
+        let is_same = |first: &Stat| {
+            first.is_link_of(file) && first.history() == file.history() && is_alike(first, file)
+        };
+        let found = known.iter().position(|names| is_same(&names[0]));
+        match found {
+            Some(at) => known[at].push(file.clone()),
+            None => known.push(vec![file.clone()]),
         }
-        let paths: Vec<_> = files.iter().map(|stat| stat.path.clone()).collect();
-        let places = self.session.look_up(paths, Last::Keep).await?;
-        for (old, place) in files.into_iter().zip(places) {
-            match occupant(&old.path, place).and_then(|now| self.replaces(old, now)) {
-                Ok(true) => continue,
-                Ok(false) => {}
-                Err(error) => self.progress.settle(Err(error))?,
+        found.is_some()
+    }
+
+    /// Holds their paths, and keeps files and links from the names above. Later looks also have the plain writes that have returned.
+    async fn claim(&self, files: &[Stat]) -> Result<(Claim, SemaphorePermit<'_>)> {
+        let mut holds = BTreeMap::new();
+        for Stat { path, .. } in files {
+            for dir in ancestors(path.as_bytes()).filter_map(|dir| Path::file(dir).ok()) {
+                holds.entry(dir).or_insert(Hold::Shared);
             }
-            taken.insert(old.path.clone());
+            holds.insert(path.clone(), Hold::Prompt);
         }
-        self.notes().taken.extend(taken.iter().cloned());
-        Ok(taken)
+        let room =
+            self.claims.acquire_many(holds.len().min(CLAIMS) as u32).await.expect("it is never closed");
+        let (claim, ()) = self.session.claim_and_look(&Vec::from_iter(holds), |_| future::ok(())).await?;
+        self.session.await_tree(&self.top).await?;
+        Ok((claim, room))
     }
 
-    async fn copy(&self, work: Work<Stat>) -> Result<()> {
-        let mut queued = Vec::new();
+    async fn stage(&self, work: Work<Stat>) -> Result<(Vec<Stat>, Vec<Upload>)> {
+        let mut staged = Vec::new();
         match work {
             Work::Batch(batch) => {
-                let mut files = batch::fetch(self.past, batch).await?;
-                let taken = self.taken_meanwhile(files.iter().map(|(stat, _)| stat).collect()).await?;
-                files.retain(|(stat, _)| !taken.contains(&stat.path));
-                let prepare =
-                    move || Vec::from_iter(files.into_iter().map(|(stat, data)| (stat, Prepared::new(data))));
-                for (stat, data) in blocking(prepare).await {
-                    self.progress.add_bytes(stat.size as usize);
-                    queued
-                        .push(self.session.start_prepared(&stat.path, Write::Put(stat.attrs()), data).await?);
-                    self.notes()
-                        .dir_times
-                        .extend((stat.kind == Kind::Directory).then_some((stat.path, Some(stat.mtime))));
+                for (stat, data) in batch::fetch(self.past, batch).await? {
+                    let mut upload = self.session.upload();
+                    self.progress.add_bytes(data.len());
+                    upload.write(data).await?;
+                    staged.push((stat, upload));
                 }
             }
             Work::Stream(stat) => {
@@ -175,12 +202,80 @@ impl Restoring<'_> {
                     self.progress.add_bytes(chunk.len());
                     upload.write(chunk).await?;
                 }
-                if self.taken_meanwhile(vec![&stat]).await?.is_empty() {
-                    queued.push(upload.commit(&stat.path, Write::Put(stat.attrs())).await?);
-                }
+                upload.settle().await?;
+                staged.push((stat, upload));
             }
         }
+        Ok(staged.into_iter().unzip())
+    }
+
+    async fn copy(&self, work: Work<Stat>) -> Result<()> {
+        let (files, uploads) = self.stage(work).await?;
+        if files.is_empty() {
+            return Ok(());
+        }
+        let (claim, _room) = self.claim(&files).await?;
+        let outcome = self.commit(files, uploads).await;
+        release(claim, outcome).await
+    }
+
+    /// The caller has claimed the paths.
+    async fn commit(&self, files: Vec<Stat>, uploads: Vec<Upload>) -> Result<()> {
+        let (occupants, mut queued) = (self.occupants(&files).await?, Vec::new());
+        for ((old, upload), now) in files.into_iter().zip(uploads).zip(occupants) {
+            let seen = if let Ok(Some(now)) = &now { now.meta.clone() } else { Meta::new() };
+            if !self.admits(&old, now)? {
+                continue;
+            } else if old.is_dir() {
+                queued.push(self.start_dir(old, seen).await?);
+                continue;
+            }
+            let expects_vacancy = !self.overwrites && old.kind == Kind::File;
+            let put = upload.commit_replica(&old.path, old.attrs(), expects_vacancy).await?;
+            self.notes().puts.extend((!old.ties.names().is_empty()).then_some((old.path, put.key())));
+            queued.push(put);
+        }
         future::try_join_all(queued).await?.into_iter().try_for_each(|()| self.count())
+    }
+
+    /// Its record spares a file that no look has shown. Gives the last of its writes, which fails if any does.
+    async fn start_dir(&self, dir: Stat, seen: Meta) -> Result<Pending> {
+        let mut meta: MetaChanges = seen.into_keys().map(|name| (name, None)).collect();
+        meta.extend(dir.meta.into_iter().map(|(name, value)| (name, Some(value))));
+        let mut shares = meta_shares(meta, |value| value.as_ref().map_or(0, String::len)).into_iter();
+        let (mode, mtime) = (Some(dir.mode), Some(dir.mtime));
+        let start = |meta| self.session.start_change(&dir.path, Change::SetDir { mode, mtime, meta });
+        let mut last = start(shares.next().unwrap_or_default()).await?;
+        for meta in shares {
+            last = start(meta).await?;
+        }
+        self.notes().dir_times.push((dir.path, mtime));
+        Ok(last)
+    }
+
+    /// Links `name` to the restored `first`. False if it needs a copy instead, since `first` was kept or has changed again.
+    async fn link(&self, first: &Stat, name: &Stat) -> Result<bool> {
+        let Some(put) = self.notes().puts.get(&first.path).copied() else { return Ok(false) };
+        let is_as_restored =
+            |now: &Stat| now.lineage.born == Some(put) && now.lineage.writes == 1 && is_alike(first, now);
+        let check = |now: &Stat| is_as_restored(now).then_some(()).ok_or(Error::Stale(now.path.clone()));
+        let ends = [first.clone(), name.clone()];
+        let (claim, _room) = self.claim(&ends).await?;
+        let linking = async {
+            let mut occupants = self.occupants(&ends).await?;
+            if !matches!(occupants.remove(0), Ok(Some(now)) if is_as_restored(&now)) {
+                return Ok(false);
+            } else if !self.admits(name, occupants.remove(0))? {
+                return Ok(true);
+            }
+            match self.session.link_checked(&first.path, &name.path, check).await {
+                Ok(_) => self.count().map(|()| true),
+                Err(Error::Stale(_) | Error::NotFound(_)) => Ok(false),
+                Err(error) => Err(error.into()),
+            }
+        };
+        let outcome = linking.await;
+        release(claim, outcome).await
     }
 
     fn count(&self) -> Result<()> {
@@ -189,20 +284,25 @@ impl Restoring<'_> {
     }
 
     async fn finish(&self) -> Result<Restored> {
-        let links = std::mem::take(&mut self.notes().links);
-        for (first, name) in links {
-            if self.notes().taken.contains(&first) {
-                let why = format!(
-                    "{name:?} was a link to {first:?}, which has just been made anew; restore it again"
-                );
-                self.progress.settle(Err(Error::Invalid(why).into()))?;
-                continue;
+        let linked: Vec<_> = std::mem::take(&mut self.notes().linked).into_values().flatten().collect();
+        for names in linked {
+            let mut first = &names[0];
+            for name in &names[1..] {
+                if !self.link(first, name).await? {
+                    self.copy(Work::Stream(name.clone())).await?;
+                    first = name;
+                }
             }
-            self.session.link_checked(first, name, |_| Ok(())).await?;
-            self.count()?;
         }
         let dir_times = std::mem::take(&mut self.notes().dir_times);
         set_mtimes(&self.session, &dir_times).await?;
         self.progress.finish().map(|()| self.notes().counts)
+    }
+}
+
+async fn release<T>(claim: Claim, outcome: Result<T>) -> Result<T> {
+    match outcome {
+        Err(crate::Error::Remote(error)) => Err(claim.give_up(error).await.into()),
+        outcome => claim.release_acknowledged().await.map_err(Into::into).and(outcome),
     }
 }

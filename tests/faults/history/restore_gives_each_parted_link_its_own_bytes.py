@@ -1,4 +1,3 @@
-# xfail
 """Two names of a hard link part: Python's `write_at` changes one, which is then a file of its own. A step gives all outputs
 one mtime, as builds that must be reproducible do. The tree is deleted and restored. Each name must get its own bytes.
 Variant: `control` (the mtimes stay apart)."""

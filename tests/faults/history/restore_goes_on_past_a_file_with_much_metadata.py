@@ -1,4 +1,3 @@
-# xfail
 """One of 600 files has gathered 90 kB of metadata in three calls. The tree is deleted, and the restore is run three times.
 The 599 others must come back. Variant: `control` (60 kB)."""
 

@@ -1,4 +1,3 @@
-# xfail
 """A tree with a hard link is restored. Once the first name is back, and long before the restore ends, a job replaces that
 name. The second name must still get its old bytes, or the restore must fail. Variant: `control` (no hard link)."""
 

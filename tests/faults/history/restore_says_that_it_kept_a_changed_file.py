@@ -1,4 +1,3 @@
-# xfail
 """A file is replaced by another of the same size and mtime, as from an archive with fixed times. `restore` without
 --overwrite must say that it kept a changed file. Variant: `control` (another mtime)."""
 

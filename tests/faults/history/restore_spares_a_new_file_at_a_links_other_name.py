@@ -1,4 +1,3 @@
-# xfail
 """A tree with a hard link is restored, without --overwrite. Long before the restore gets to the link's second name, a job
 makes a new file there. The file must stay. Variant: `control` (the second name was a file of its own)."""
 

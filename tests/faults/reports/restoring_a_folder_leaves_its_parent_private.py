@@ -1,4 +1,3 @@
-# xfail
 """A private directory is deleted, and one folder in it is restored. The directory comes back, and must be private still.
 In the control the whole directory is restored."""
 

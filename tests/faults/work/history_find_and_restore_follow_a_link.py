@@ -1,4 +1,3 @@
-# xfail
 """`history`, `find`, `du` and `restore` must follow a link to a directory, as other commands do, or refuse it.
 
 The control names the directory itself.

@@ -1,4 +1,3 @@
-# xfail
 """`restore --overwrite` must replace only what has changed, also after a restore that said to run it.
 
 The control runs `--overwrite` at once, without the plain restore before it.

@@ -54,7 +54,8 @@ impl Command {
     pub async fn run(self, config: &ClientConfig) -> Result<()> {
         match self {
             Self::History { remote: Remote { container, path, .. }, json, opening } => {
-                let changes = opening.open(config, &container).await?.latest().history(&path).await?;
+                let session = opening.open(config, &container).await?;
+                let changes = session.latest().history_through_links(path.as_bytes()).await?;
                 ensure!(
                     !changes.is_empty(),
                     "no such file or directory in the history of {container}: {path:?}"

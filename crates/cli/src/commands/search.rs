@@ -78,7 +78,7 @@ impl Command {
         match self {
             Self::Du { remote, depth, json, reading } => {
                 let view = reading.open(config, &remote.container).await?;
-                let top = find(&view, &remote, Last::Keep).await?;
+                let top = view.through_link(find(&view, &remote, Last::Keep).await?).await?;
                 let sums =
                     with_progress(async |progress| view.sums(&top, depth, |page| progress.add(page)).await);
                 print_sums(&remote, &sums.await?, json)
@@ -86,7 +86,7 @@ impl Command {
             Self::Find { remote, conditions, null, reading } => {
                 let Conditions { name, larger, smaller, newer, older, meta, user } = *conditions;
                 let view = reading.open(config, &remote.container).await?;
-                let top = find(&view, &remote, Last::Keep).await?;
+                let top = view.through_link(find(&view, &remote, Last::Keep).await?).await?;
                 let matches =
                     view.search(top, Filter { name, larger, smaller, newer, older, meta }, user).await?;
                 with_progress(async |progress| print_matches(&remote, matches, null, progress).await).await

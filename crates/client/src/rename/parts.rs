@@ -2,7 +2,7 @@
 //! leave no room for another writer's between them.
 
 use plait_model::access::Voucher;
-use plait_model::change::{MovedData, meta_bytes};
+use plait_model::change::{MovedData, meta_bytes, meta_shares};
 use plait_model::late::Departure;
 use plait_model::query::Stat;
 use plait_model::{Attrs, Change, Kind, Meta, Moved, Piece, limits};
@@ -21,7 +21,8 @@ pub fn arrivals(attrs: Attrs, pieces: Vec<Piece>, vouchers: Vec<Voucher>) -> Vec
     let (first, rest) = pieces.split_at(pieces.len().min(limits::PIECES - 1));
     // A quota counts the put, so that has the whole size.
     let blank = (!rest.is_empty()).then(|| Piece::Zeros(Piece::total_size(rest)));
-    let (mut metas, mtime) = (shares(attrs.meta).into_iter(), attrs.mtime.filter(|_| !rest.is_empty()));
+    let (mut metas, mtime) =
+        (meta_shares(attrs.meta, String::len).into_iter(), attrs.mtime.filter(|_| !rest.is_empty()));
     let attrs = Attrs { meta: metas.next().unwrap_or_default(), ..attrs };
     let mut changes =
         vec![(Change::Put { attrs, pieces: first.iter().copied().chain(blank).collect() }, vouch(first))];
@@ -52,20 +53,6 @@ pub fn tie(arrivals: &mut Vec<(Change, Vec<Voucher>)>, departures: &mut Vec<Chan
     for (part, change) in changes {
         *change = std::mem::replace(change, Change::Delete).in_parts(part, last);
     }
-}
-
-/// Deals the metadata into as much as one operation carries.
-fn shares(meta: Meta) -> Vec<Meta> {
-    let (mut shares, mut bytes) = (vec![Meta::new()], 0);
-    for (name, value) in meta {
-        bytes += name.len() + value.len();
-        if bytes > limits::META {
-            bytes = name.len() + value.len();
-            shares.push(Meta::new());
-        }
-        shares.last_mut().expect("there is always one").insert(name, value);
-    }
-    shares
 }
 
 /// The changes that take the file from its old path, if it arrives with this `moved_data`.
