@@ -107,7 +107,7 @@ impl Reader {
         self.fixed().await?.follow_links(&names).await
     }
 
-    /// Whether a link at `link` with this `text` leads to `file`, or would if it were there.
+    /// Whether a link at `link` with this `text` leads to `file` or into it, or would if it were there.
     pub async fn link_leads_to(&self, link: &Path, text: &Bytes, file: &Path) -> Result<bool> {
         if text.starts_with(b"/") {
             return Ok(false);
@@ -115,7 +115,7 @@ impl Reader {
         let dir = ancestors(link.as_bytes()).next().unwrap_or_default();
         let name = Name { link: Some(text.clone()), ..Name::parse(dir, Last::Follow)? };
         match self.fixed().await?.follow_links(&[name]).await?.pop().ok_or_else(unexpected)? {
-            Ok(place) => Ok(place.path == *file),
+            Ok(place) => Ok(place.path == *file || place.path.below(file).is_some()),
             Err(error) if error.leads_nowhere() || matches!(error, Error::Invalid(_)) => Ok(false),
             Err(error) => Err(error),
         }

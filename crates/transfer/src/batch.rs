@@ -46,6 +46,9 @@ pub fn list_tree(
     top: Stat,
     progress: &Progress,
 ) -> Result<impl Stream<Item = Result<Vec<Stat>>> + use<>> {
+    if top.hides_file() {
+        leave_out_hidden(&top.path, progress)?;
+    }
     let listing = top.is_dir().then(|| view.list(&top.path, true)).transpose()?;
     let pages =
         stream::try_unfold((listing, view.clone(), progress.clone()), |(listing, view, progress)| async {
@@ -56,8 +59,7 @@ pub fn list_tree(
             }
             for path in hidden(&view, &page).await? {
                 page.retain(|stat| stat.path != path);
-                let cause = format!("the file {path:?} is hidden by a directory of the same name");
-                progress.settle(Err(plait_client::Error::Invalid(cause).into()))?;
+                leave_out_hidden(&path, &progress)?;
             }
             Ok(Some((page, (Some(listing), view, progress))))
         });
@@ -66,6 +68,12 @@ pub fn list_tree(
         let view = view.clone();
         async move { Ok(view.add_entry_times(&mut page).await.map(|()| page)?) }
     }))
+}
+
+/// The copy goes on, and fails at its end.
+fn leave_out_hidden(path: &Path, progress: &Progress) -> Result<()> {
+    let cause = format!("the file {path:?} is hidden by a directory of the same name");
+    progress.settle(Err(plait_client::Error::Invalid(cause).into()))
 }
 
 pub fn divide_pages(pages: impl Stream<Item = Result<Vec<Stat>>>) -> impl Stream<Item = Result<Work<Stat>>> {

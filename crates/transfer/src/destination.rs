@@ -39,7 +39,7 @@ struct Directories {
     checked: HashMap<PathBuf, Option<u16>>,
     /// Those whose attributes are set at the end, when nothing more is written into them.
     unfinished: BTreeMap<PathBuf, Stat>,
-    /// Links that would destroy their files, unless the download replaces another link on their way.
+    /// Links that would replace files. Where they lead is known only once the other links are in place.
     postponed: Vec<(Stat, Vec<u8>)>,
 }
 
@@ -59,14 +59,6 @@ fn set_mtime(path: &Path, mtime: i64) -> io::Result<()> {
         last_modification: Timespec { tv_sec, tv_nsec },
     };
     Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
-}
-
-/// Whether a link with this `text` would replace the file that it leads to.
-fn leads_to_itself(path: &Path, text: &[u8]) -> bool {
-    // Not by inodes: a link may take the place of one of a file's hard links.
-    let end = || path.with_file_name(OsStr::from_bytes(text)).canonicalize();
-    fs::symlink_metadata(path).is_ok_and(|old| old.is_file())
-        && end().is_ok_and(|end| path.canonicalize().is_ok_and(|own| own == end))
 }
 
 impl Destination {
@@ -122,11 +114,11 @@ impl Destination {
                 file.write_all(data)?;
                 self.complete(file, stat, &path)
             }),
-            Kind::Symlink if leads_to_itself(&path, data) => {
+            Kind::Symlink if fs::symlink_metadata(&path).is_ok_and(|old| old.is_file()) => {
                 self.directories().postponed.push((stat.clone(), data.into()));
                 Ok(())
             }
-            Kind::Symlink => self.make_special(&path, stat, |at| symlink(OsStr::from_bytes(data), at)),
+            Kind::Symlink => return self.make_link(stat, data),
             Kind::Fifo => self.make_special(&path, stat, |at| Ok(rustix::fs::mkfifoat(CWD, at, Mode::RUSR)?)),
             Kind::Socket => self.make_special(&path, stat, |at| {
                 Ok(rustix::fs::mknodat(CWD, at, rustix::fs::FileType::Socket, Mode::RUSR, 0)?)
@@ -148,16 +140,17 @@ impl Destination {
         self.install(file.close()?, stat, path)
     }
 
+    /// The links that [`Self::store`] has left for the caller to judge and [make](Self::make_link).
+    pub fn take_postponed(&self) -> Vec<(Stat, Vec<u8>)> {
+        std::mem::take(&mut self.directories().postponed)
+    }
+
+    pub fn make_link(&self, stat: &Stat, text: &[u8]) -> Result<()> {
+        let path = self.locate(stat);
+        self.make_special(&path, stat, |at| symlink(OsStr::from_bytes(text), at)).map_err(Error::at(&path))
+    }
+
     pub fn finish(&self) -> Result<()> {
-        let postponed = std::mem::take(&mut self.directories().postponed);
-        for (stat, text) in postponed {
-            let path = self.locate(&stat);
-            let outcome = match leads_to_itself(&path, &text) {
-                true => Err(Error::at(&path)(io::Error::other("it would be replaced by a link to itself"))),
-                false => self.store(&stat, &text),
-            };
-            outcome.or_else(|error| self.progress.settle(Err(error)))?;
-        }
         let Directories { checked, unfinished, .. } = std::mem::take(&mut *self.directories());
         for (path, stat) in unfinished.iter().rev() {
             match checked.get(path) {

@@ -12,6 +12,7 @@ use crate::batch::{self, AT_ONCE, Work, blocking};
 use crate::destination::Destination;
 use crate::extras::{self, Source};
 use crate::sink::Writers;
+use crate::symlinks::{self, Symlink};
 use crate::target::Target;
 use crate::{Compare, Error, Options, Progress, Result, close, compare};
 
@@ -34,9 +35,11 @@ pub async fn download(
             return close(sink).map_err(Error::at(to)).and_then(|()| progress.settle(Ok(())));
         }
     };
+    let from = top.path.clone();
+    let source = Source::Remote(view, &from);
     let is_merging = top.is_dir() && root.symlink_metadata().is_ok_and(|existing| existing.is_dir());
     if options.delete && is_merging {
-        extras::delete_local(&root, &Source::Remote(view, &top.path)).await?;
+        extras::delete_local(&root, &source).await?;
     }
     let compare = if is_merging { options.compare } else { Compare::Never };
     let (_writers, writing) = Writers::new();
@@ -65,6 +68,14 @@ pub async fn download(
     let pages = batch::list_tree(view, top, progress)?;
     let pages = pages.inspect_ok(|page| page.iter().for_each(|stat| destination.expect(stat)));
     batch::divide_pages(pages).try_for_each_concurrent(AT_ONCE, store).await?;
+    for (stat, text) in destination.take_postponed() {
+        let (path, text, destination) = (destination.locate(&stat), Bytes::from(text), destination.clone());
+        let link = Symlink { source, name: stat.path.below(&from).unwrap_or_default(), text: &text };
+        progress.settle(match link.destroys_local(&path).await? {
+            true => Err(symlinks::refuse_local(&path)),
+            false => blocking(move || destination.make_link(&stat, &text)).await,
+        })?;
+    }
     let destination = destination.clone();
     blocking(move || destination.finish()).await?;
     progress.finish()

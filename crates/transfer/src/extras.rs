@@ -4,23 +4,25 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path as LocalPath, PathBuf};
 
-use plait_client::{Path, Reader, Session};
+use plait_client::{Bytes, Kind, Path, Reader, Session};
 use plait_model::path::ancestors;
 use plait_model::{Change, limits};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::batch::blocking;
 use crate::destination::{mode_of, must_be_opened};
+use crate::symlinks::{self, Symlink};
 use crate::{Error, Result, mounts};
 
 /// How many local entries are judged at a time.
 const STRIDE: usize = 1024;
 
 /// The directory that is copied.
+#[derive(Clone, Copy)]
 pub enum Source<'a> {
     Local(&'a LocalPath),
     Remote(&'a Reader, &'a Path),
@@ -40,6 +42,28 @@ impl Source<'_> {
                 Ok(view.stat(path).await?.mode)
             }
         }
+    }
+
+    /// The text of one of its entries, if that is a link.
+    async fn link_text(&self, name: &LocalPath) -> Result<Option<Bytes>> {
+        match *self {
+            Source::Local(root) => match tokio::fs::read_link(root.join(name)).await {
+                Ok(text) => Ok(Some(text.into_os_string().into_vec().into())),
+                Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(None),
+                Err(error) => Err(Error::at(&root.join(name))(error)),
+            },
+            Source::Remote(view, top) => {
+                let path = top.join(name.as_os_str().as_bytes()).map_err(plait_client::Error::from)?;
+                let is_link = view.stat(&path).await?.kind == Kind::Symlink;
+                Ok(if is_link { Some(view.get(&path).await?) } else { None })
+            }
+        }
+    }
+
+    /// Whether it has a file with the name of this directory as well.
+    async fn hides_file(&self, name: &[u8]) -> Result<bool> {
+        let Source::Remote(view, top) = *self else { return Ok(false) };
+        Ok(view.stat(top.join(name).map_err(plait_client::Error::from)?).await?.hides_file())
     }
 
     /// For each of these paths below it: whether that is a directory, if it exists.
@@ -79,7 +103,7 @@ pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -
     if let Source::Local(root) = source {
         mounts::refuse_overlap(root, session.container(), top)?;
     }
-    let name = |path: &Path| OsStr::from_bytes(path.below(top).unwrap_or_default()).into();
+    let name = |path: &Path| PathBuf::from(OsStr::from_bytes(path.below(top).unwrap_or_default()));
     let dirs_above = |path: &Path| -> Vec<_> {
         let above = ancestors(path.as_bytes()).take_while(|dir| dir.len() >= top.as_bytes().len());
         above.filter_map(|dir| Path::file(dir).ok()).collect()
@@ -91,7 +115,8 @@ pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -
     {
         let has_dirs = source.has_dirs(page.iter().map(|stat| name(&stat.path)).collect()).await?;
         for (stat, has_dir) in page.into_iter().zip(has_dirs) {
-            if has_dir == Some(stat.is_dir()) {
+            let below = stat.path.below(top).unwrap_or_default();
+            if has_dir == Some(stat.is_dir()) || (has_dir == Some(true) && source.hides_file(below).await?) {
                 lasting.extend(dirs_above(&stat.path));
                 lasting.extend(stat.is_dir().then_some(stat.path));
             } else {
@@ -109,7 +134,14 @@ pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -
             Some(true) => kept.push(dir),
             // By its record a mount knows that the directory has gone, and has not only emptied.
             None => gone.push(dir),
-            Some(false) => {}
+            Some(false) => {
+                if let Some(text) = &source.link_text(&name(&dir)).await? {
+                    let link = Symlink { source: *source, name: dir.below(top).unwrap_or_default(), text };
+                    if link.destroys_remote(&session.latest(), &dir).await? {
+                        return Err(symlinks::refuse_remote(&dir));
+                    }
+                }
+            }
         }
     }
     if losing.contains(top) && !lasting.contains(top) && session.latest().stat(top).await?.last.is_none() {
@@ -132,7 +164,31 @@ pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -
     Ok(())
 }
 
+/// Fails if a link of the source would take the place of a local directory that it leads to.
+async fn check_local_dirs(root: &LocalPath, source: &Source<'_>) -> Result<()> {
+    let top = root.join("");
+    let dirs = blocking(move || {
+        let dirs = WalkDir::new(&top).min_depth(1).into_iter().filter_entry(|it| it.file_type().is_dir());
+        let name = |dir: DirEntry| dir.path().strip_prefix(&top).expect("it is below its root").to_owned();
+        dirs.map(|dir| dir.map(name)).collect::<Result<Vec<_>, _>>()
+    });
+    for dirs in dirs.await.map_err(|error| Error::at(root)(io::Error::from(error)))?.chunks(STRIDE) {
+        for (name, has_dir) in dirs.iter().zip(source.has_dirs(dirs.into()).await?) {
+            if has_dir == Some(false)
+                && let Some(text) = &source.link_text(name).await?
+            {
+                let link = Symlink { source: *source, name: name.as_os_str().as_bytes(), text };
+                if link.destroys_local(&root.join(name)).await? {
+                    return Err(symlinks::refuse_local(&root.join(name)));
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
 pub async fn delete_local(root: &LocalPath, source: &Source<'_>) -> Result<()> {
+    check_local_dirs(root, source).await?;
     let mut walk = WalkDir::new(root.join("")).min_depth(1).contents_first(true).into_iter();
     loop {
         let entries: Result<Vec<_>, walkdir::Error>;

@@ -19,6 +19,7 @@ mod progress;
 mod remote;
 mod restore;
 mod sink;
+mod symlinks;
 mod target;
 mod upload;
 

@@ -3,14 +3,17 @@
 //! Below its top, a copy replaces a link that has a file's name and never passes through one, as a download does.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::Stream;
 use plait_client::{
-    Attrs, Bytes, Error, Hold, Kind, Last, Path, Place, Purpose, Session, Stat, Upload, Write,
+    Attrs, Bytes, Error, Hold, Kind, Last, Path, Pending, Place, Purpose, Session, Stat, Upload, Write,
 };
+use plait_model::change::meta_shares;
 use plait_model::{Change, limits};
 
 use crate::extras::{self, Source};
+use crate::symlinks::{self, Symlink};
 use crate::{Compare, Options, Progress, Result, compare};
 
 /// A file that may have its path.
@@ -30,12 +33,13 @@ impl Admitted {
 pub struct Merge<'a> {
     pub session: &'a Session,
     top: Place,
-    /// The top of what is copied, if that is in the same container.
-    source: Option<Path>,
+    source: Source<'a>,
     compare: Compare,
     /// The mtime of each directory, which filling it moves.
     dir_times: Mutex<Vec<(Path, Option<i64>)>>,
     postponed: Mutex<Vec<(Path, Attrs, Bytes)>>,
+    /// See [`Progress::narrowed`].
+    narrowed: AtomicU64,
 }
 
 impl<'a> Merge<'a> {
@@ -44,7 +48,7 @@ impl<'a> Merge<'a> {
         session: &'a Session,
         to: &Path,
         kind: Kind,
-        source: Source<'_>,
+        source: Source<'a>,
         options: Options,
     ) -> Result<Self> {
         let purpose = match kind {
@@ -60,12 +64,6 @@ impl<'a> Merge<'a> {
         if options.delete && top.is_dir() && kind == Kind::Directory {
             extras::delete_remote(session, &top.path, &source).await?;
         }
-        let source = match source {
-            Source::Remote(view, top) if view.session().container() == session.container() => {
-                Some(top.clone())
-            }
-            _ => None,
-        };
         Ok(Self {
             session,
             top,
@@ -73,6 +71,7 @@ impl<'a> Merge<'a> {
             compare: options.compare,
             dir_times: Mutex::default(),
             postponed: Mutex::default(),
+            narrowed: AtomicU64::default(),
         })
     }
 
@@ -84,6 +83,10 @@ impl<'a> Merge<'a> {
     /// The attributes that each file gets, or why it cannot have its path.
     pub async fn admit(&self, files: Vec<(Path, Attrs)>) -> Result<Vec<Result<Admitted>>> {
         let admitted = self.judge(files.clone()).await?;
+        let is_narrowed = |((_, attrs), it): &(&(Path, Attrs), &Result<Admitted>)| {
+            attrs.mode.is_some() && it.as_ref().is_ok_and(|it| it.attrs.mode != attrs.mode)
+        };
+        self.narrowed.fetch_add(files.iter().zip(&admitted).filter(is_narrowed).count() as u64, Relaxed);
         let dirs = files.into_iter().zip(&admitted).filter(|((_, attrs), it)| {
             attrs.kind == Kind::Directory && it.as_ref().is_ok_and(|it| !it.hides_file())
         });
@@ -107,15 +110,9 @@ impl<'a> Merge<'a> {
         }
     }
 
-    /// Whether the link for `path` leads to the file there, from its old place or its new one.
     async fn leads_to_itself(&self, path: &Path, text: &Bytes) -> Result<bool> {
-        let source = self.source.as_ref().and_then(|top| top.join(path.below(self.top())?).ok());
-        for link in source.iter().chain([path]) {
-            if self.session.latest().link_leads_to(link, text, path).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        let link = Symlink { source: self.source, name: path.below(self.top()).unwrap_or_default(), text };
+        link.destroys_remote(&self.session.latest(), path).await
     }
 
     /// The path of a file that needs no copy if it has the right bytes.
@@ -147,13 +144,14 @@ impl<'a> Merge<'a> {
 
     /// Makes or refuses the postponed links, and gives the directories their mtimes again.
     pub async fn finish(&self, progress: &Progress) -> Result<()> {
+        progress.add_narrowed(self.narrowed.load(Relaxed));
         let postponed = std::mem::take(&mut *self.postponed.lock().expect("no holder panics"));
         for (path, attrs, text) in postponed {
             let outcome = match self.leads_to_itself(&path, &text).await? {
-                true => Err(Error::Invalid(format!("{path:?} would be replaced by a link to itself"))),
-                false => self.session.start(path, Write::Put(attrs), text).await?.await,
+                true => Err(symlinks::refuse_remote(&path)),
+                false => self.session.start(path, Write::Put(attrs), text).await?.await.map_err(Into::into),
             };
-            progress.settle(outcome.map_err(Into::into))?;
+            progress.settle(outcome)?;
         }
         let dir_times = std::mem::take(&mut *self.dir_times.lock().expect("no holder panics"));
         set_mtimes(self.session, &dir_times).await
@@ -187,7 +185,7 @@ impl<'a> Merge<'a> {
             if place.path != *path {
                 return Err(below_no_dir(path));
             }
-            staged.commit(path, Write::Put(place.narrow(attrs))).await?.await
+            staged.commit_replica(path, place.narrow(attrs), false).await?.await
         };
         Ok(self.session.write_in_place((path.as_bytes(), Purpose::Link, Hold::Shared), commit).await?)
     }
@@ -199,6 +197,20 @@ impl<'a> Merge<'a> {
 
 fn below_no_dir(path: &Path) -> Error {
     Error::Invalid(format!("{path:?} lies below a file or a link, where the copy needs a directory"))
+}
+
+/// Gives the directory at `path` these attributes in place of `old`'s. The session is in order, so the last write fails if any does.
+pub async fn start_dir(session: &Session, path: &Path, attrs: Attrs, old: Option<&Stat>) -> Result<Pending> {
+    let Change::SetDir { mode, mtime, meta } = Change::set_dir(attrs, old.map(|old| &old.meta)) else {
+        unreachable!("that is what it makes")
+    };
+    let mut shares = meta_shares(meta, |value| value.as_ref().map_or(0, String::len)).into_iter();
+    let start = |meta| session.start_change(path, Change::SetDir { mode, mtime, meta });
+    let mut last = start(shares.next().unwrap_or_default()).await?;
+    for meta in shares {
+        last = start(meta).await?;
+    }
+    Ok(last)
 }
 
 pub async fn set_mtimes(session: &Session, dir_times: &[(Path, Option<i64>)]) -> Result<()> {

@@ -15,7 +15,7 @@ const TABLE: &str = "/proc/self/mountinfo";
 /// Fails if a mount of `container` has `top` inside `local`, or `local` inside `top`. Deleting in one would delete in the other.
 pub fn refuse_overlap(local: &LocalPath, container: &Container, top: &Path) -> Result<()> {
     let real = fs::canonicalize(local).map_err(Error::at(local))?;
-    let table = fs::read(TABLE).map_err(Error::at(TABLE.as_ref()))?;
+    let table = read_table()?;
     let top = LocalPath::new("/").join(OsStr::from_bytes(top.as_bytes()));
     for (root, point) in mounts_of(&table, container) {
         let overlaps = match real.strip_prefix(&point).map(|rest| root.join(rest)) {
@@ -30,6 +30,17 @@ pub fn refuse_overlap(local: &LocalPath, container: &Container, top: &Path) -> R
         }
     }
     Ok(())
+}
+
+/// The path in `container` that the canonical `real` stands for, if a mount shows it there.
+pub fn path_in(container: &Container, real: &LocalPath) -> Result<Option<Path>> {
+    let inside = |(root, point): (PathBuf, PathBuf)| Some(root.join(real.strip_prefix(point).ok()?));
+    let path = mounts_of(&read_table()?, container).filter_map(inside).last();
+    Ok(path.and_then(|path| Path::dir(path.strip_prefix("/").ok()?.as_os_str().as_bytes()).ok()))
+}
+
+fn read_table() -> Result<Vec<u8>> {
+    fs::read(TABLE).map_err(Error::at(TABLE.as_ref()))
 }
 
 /// For each, the container's directory that it shows, and where it does.

@@ -4,12 +4,13 @@ use std::collections::HashSet;
 
 use futures::{TryStreamExt, future};
 use plait_client::{Attrs, Bytes, Kind, Path, Prepared, Reader, Session, Stat, Write};
-use plait_model::Change;
+use plait_model::change::meta_bytes;
 use plait_model::path::ancestors;
+use plait_model::{Change, limits};
 
 use crate::batch::{self, AT_ONCE, Work, blocking};
 use crate::extras::Source;
-use crate::merge::{Admitted, Merge};
+use crate::merge::{Admitted, Merge, start_dir};
 use crate::{Error, Options, Progress, Result, compare};
 
 /// Copies `top`, as `view` shows it, to `to` in the session's container.
@@ -90,8 +91,12 @@ pub(crate) async fn put_batch(
             Ok(file) if merge.postpones(&file, &data).await? => {}
             Ok(file) if file.hides_file() => {}
             Ok(Admitted { attrs, old }) if attrs.kind == Kind::Directory => {
-                let change = Change::set_dir(attrs, old.as_ref().map(|old| &old.meta));
-                queued.push((0, merge.session.start_change(path, change).await?))
+                queued.push((0, start_dir(merge.session, &path, attrs, old.as_ref()).await?))
+            }
+            Ok(Admitted { attrs, .. }) if !is_there && meta_bytes(&attrs.meta) > limits::META => {
+                let mut upload = merge.session.upload();
+                upload.write(data.clone()).await?;
+                queued.push((data.len(), upload.commit_replica(&path, attrs, false).await?))
             }
             Ok(Admitted { attrs, .. }) if !is_there => queued
                 .push((data.len(), merge.session.start_prepared(path, Write::Put(attrs), prepared).await?)),

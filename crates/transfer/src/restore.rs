@@ -6,14 +6,13 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Mutex;
 
 use futures::{StreamExt, TryStreamExt, future};
-use plait_client::{Claim, Error, Hold, Kind, Last, Path, Pending, Reader, Session, Stat, Upload};
-use plait_model::change::{MetaChanges, meta_shares};
+use plait_client::{Claim, Error, Hold, Kind, Last, Path, Reader, Session, Stat, Upload};
+use plait_model::OrderKey;
 use plait_model::path::ancestors;
-use plait_model::{Change, Meta, OrderKey};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::batch::{self, AT_ONCE, Work};
-use crate::merge::set_mtimes;
+use crate::merge::{set_mtimes, start_dir};
 use crate::{Compare, Progress, Result, compare};
 
 /// How many names it holds at a time. Each can take two of the session's locks.
@@ -223,11 +222,12 @@ impl Restoring<'_> {
     async fn commit(&self, files: Vec<Stat>, uploads: Vec<Upload>) -> Result<()> {
         let (occupants, mut queued) = (self.occupants(&files).await?, Vec::new());
         for ((old, upload), now) in files.into_iter().zip(uploads).zip(occupants) {
-            let seen = if let Ok(Some(now)) = &now { now.meta.clone() } else { Meta::new() };
+            let seen = now.as_ref().ok().cloned().flatten();
             if !self.admits(&old, now)? {
                 continue;
             } else if old.is_dir() {
-                queued.push(self.start_dir(old, seen).await?);
+                queued.push(start_dir(&self.session, &old.path, old.attrs(), seen.as_ref()).await?);
+                self.notes().dir_times.push((old.path, Some(old.mtime)));
                 continue;
             }
             let expects_vacancy = !self.overwrites && old.kind == Kind::File;
@@ -236,21 +236,6 @@ impl Restoring<'_> {
             queued.push(put);
         }
         future::try_join_all(queued).await?.into_iter().try_for_each(|()| self.count())
-    }
-
-    /// Its record spares a file that no look has shown. Gives the last of its writes, which fails if any does.
-    async fn start_dir(&self, dir: Stat, seen: Meta) -> Result<Pending> {
-        let mut meta: MetaChanges = seen.into_keys().map(|name| (name, None)).collect();
-        meta.extend(dir.meta.into_iter().map(|(name, value)| (name, Some(value))));
-        let mut shares = meta_shares(meta, |value| value.as_ref().map_or(0, String::len)).into_iter();
-        let (mode, mtime) = (Some(dir.mode), Some(dir.mtime));
-        let start = |meta| self.session.start_change(&dir.path, Change::SetDir { mode, mtime, meta });
-        let mut last = start(shares.next().unwrap_or_default()).await?;
-        for meta in shares {
-            last = start(meta).await?;
-        }
-        self.notes().dir_times.push((dir.path, mtime));
-        Ok(last)
     }
 
     /// Links `name` to the restored `first`. False if it needs a copy instead, since `first` was kept or has changed again.

@@ -1,4 +1,3 @@
-# xfail
 """S3 lets the objects `a` and `a/b` both exist. A move of `a` to another container must not destroy the first.
 
 It tries fsspec's `mv`, and the `cp -r` and `rm -r` that `plait mv` advises. The control moves the directory above.

@@ -1,4 +1,3 @@
-# xfail
 """`plait cp -r` of a mount's directory must not replace a file by a link that leads to it.
 
 A task's directory has links to its inputs, and is copied back to where those lie. The control uses cp(1).

@@ -1,4 +1,3 @@
-# xfail
 """`plait cp -r --delete` must not destroy a directory to put a link in its place that led to it.
 
 In the control the link leads to the directory's file, and the copy then keeps that.

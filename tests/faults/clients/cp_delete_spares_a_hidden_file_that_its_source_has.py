@@ -1,4 +1,3 @@
-# xfail
 """S3 lets the objects `a` and `a/b` both exist. The manual's rollback to a snapshot must not delete the first.
 
 Nothing has changed since the snapshot. The control copies without `--delete`.

@@ -1,4 +1,3 @@
-# xfail
 """The rollback of docs/jobs.md must bring back a snapshot's modes, or say that it has not.
 
 The control's mistake changes bytes and no mode.

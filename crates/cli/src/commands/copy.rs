@@ -147,10 +147,19 @@ impl Command {
                 outcome => return Ok(outcome?),
             }
         }
-        Ok(with_progress(async |progress| {
-            plait_transfer::copy_between(&view, top, session, &to, self.options(), progress).await
-        })
-        .await?)
+        let narrowed = with_progress(async |progress| {
+            let copied =
+                plait_transfer::copy_between(&view, top, session, &to, self.options(), progress).await;
+            copied.map(|()| progress.narrowed())
+        });
+        if let count @ 1.. = narrowed.await?
+            && source.is_snapshot()
+        {
+            eprintln!(
+                "plait: the modes of {count} are not back, since a copy is no more open than what it replaces"
+            );
+        }
+        Ok(())
     }
 
     async fn transfer(&self, work: impl AsyncFnOnce(&Progress) -> plait_transfer::Result<()>) -> Result<()> {
