@@ -30,17 +30,20 @@ class Link:
         self, config: _native.Config, container: str, timeout: float, early: bool, after: str | None
     ) -> None:
         self._reload: Callable[[], _native.Config] | None = None
+        self._connection = _native.Connection(config, container, timeout, early, None, after)
+        self.moment = self._connection.moment()
+        """The time that a session on the past is at. Unlike "2h ago", it means the same in a child."""
+        if self.moment:
+            container = f"{container.partition('@')[0]}@@{self.moment}"
         self._opening = (config, container, timeout, early)
-        self._connection = _native.Connection(*self._opening, None, after)
         self._past: _native.Past | None = None
         self.cut = self._connection.latest().cut()
-        """Empty unless the session is on a snapshot."""
+        """Empty unless the session is on a snapshot or the past."""
         self._lock = Lock()
         self.closed = False
         _links.add(weakref.ref(self, _links.discard))
 
     def share(self, reload: Callable[[], _native.Config]) -> None:
-        """A shared one has no owner to open another when it ends, so it does that itself."""
         self._reload = reload
 
     def connection(self) -> _native.Connection:

@@ -238,9 +238,12 @@ class Session(Reading, Historical):
 
         Raises ExpiredError for a cut that is older than the retention window, unless a view has kept it.
         """
-        wait = _args.seconds(timeout)
-        reader = self._link.connection().view(None if cut is None else _args.text("cut", cut), wait)
-        return self._view_of(reader, wait)
+        wait, cut = _args.seconds(timeout), None if cut is None else _args.text("cut", cut)
+        session, moment = self, (cut or "").partition("@@")[2]
+        if moment and moment != self._link.moment and (self._link.moment or not self._link.cut):
+            # A session has one time for all its reads. The view keeps this one open.
+            session = self._open_beside(f"{self.container.partition('@')[0]}@@{moment}")
+        return session._view_of(session._link.connection().view(cut, wait), wait)
 
     def _view_of(self, reader: _native.Reader, wait: float) -> View:
         leasing = None if self._link.cut else self._link

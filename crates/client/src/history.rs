@@ -183,6 +183,11 @@ impl Reader {
 }
 
 impl Session {
+    /// The [`Moment`] that it has gone back to, as text that means the same at any time.
+    pub fn moment(&self) -> Option<&str> {
+        self.0.snapshot.get()?.0.strip_prefix('@')
+    }
+
     /// Turns a new session into one that only reads one state: what the site shows now of the writes up to that moment.
     /// It holds back no freeing. Its reads fail with [`Error::Expired`] once history no longer has that state.
     pub async fn go_back(&self, moment: &Moment) -> Result<()> {

@@ -52,7 +52,7 @@ impl Reader {
         Self { early, ..Self::pinned(session, view) }
     }
 
-    /// At a view that a snapshot keeps.
+    /// At a view that a snapshot or history keeps.
     pub(crate) fn kept(session: &Session, view: View) -> Self {
         Self { session: session.clone(), view: Some(view), early: None, lease: None, seen: None }
     }
@@ -451,11 +451,14 @@ impl Session {
     pub async fn view_at(&self, view: View, timeout: Duration) -> Result<Reader> {
         if self.0.snapshot.get().is_some_and(|(_, kept)| *kept == view) {
             return Ok(self.latest());
-        } else if self.is_snapshot() {
+        } else if self.is_snapshot() && self.moment().is_none() {
             return Err(Error::Invalid("give a snapshot or a cut, not both".into()));
         }
         let deps = Deps { positions: view.ahead.clone(), whole: Some(view.cut.clone()) };
         self.await_published(deps, "the cut", timeout).await?;
+        if self.moment().is_some() {
+            return Ok(Reader::kept(self, view));
+        }
         let mut reader = Reader::pinned(self, view);
         self.port().act(Machine::renew_leases_now);
         if let Some(abridged) = reader.view().filter(|it| it.cut.retired != 0) {

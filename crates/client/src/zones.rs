@@ -17,9 +17,10 @@ use crate::{ClientConfig, Error, Options, Past, Reader, Result, Session, Token};
 const MOST_FOREIGN: usize = 4;
 
 impl Reader {
-    /// Its view in the form that users pass around, if that is fixed and ordinary.
+    /// Its view in the form that users pass around, if that is fixed and ordinary. One of the past has only a
+    /// [text](Session::cut_text).
     pub fn cut(&self) -> Option<Views> {
-        self.view().map(|view| self.session().cut_of(view))
+        self.view().filter(|_| self.session().moment().is_none()).map(|view| self.session().cut_of(view))
     }
 }
 
@@ -81,7 +82,31 @@ impl Session {
     }
 
     /// The part of such a cut that is about its container.
-    pub fn view_in(&self, mut cut: Views) -> Result<View> {
+    pub fn view_in(&self, cut: Views) -> Result<View> {
+        match self.moment() {
+            Some(_) => Err(Error::Invalid("give a time or a cut, not both".into())),
+            None => self.part_of(cut),
+        }
+    }
+
+    /// [`Self::cut_of`] as text. A view of the past is more than its cut, so `@@` and the [moment](Self::moment) follow.
+    pub fn cut_text(&self, view: &View) -> String {
+        let cut = self.cut_of(view);
+        self.moment().map_or_else(|| cut.to_string(), |moment| format!("{cut}@@{moment}"))
+    }
+
+    /// The reverse of that.
+    pub fn view_in_text(&self, text: &str) -> Result<View> {
+        match text.split_once("@@") {
+            None => self.view_in(text.parse()?),
+            Some((cut, moment)) if Some(moment) == self.moment() => self.part_of(cut.parse()?),
+            Some((_, moment)) => {
+                Err(Error::Invalid(format!("that cut needs a session at the time {moment:?}")))
+            }
+        }
+    }
+
+    fn part_of(&self, mut cut: Views) -> Result<View> {
         let container = self.container();
         cut.0.remove(&self.zone()).ok_or_else(|| {
             Error::Invalid(format!(

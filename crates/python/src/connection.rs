@@ -127,6 +127,11 @@ impl Connection {
         Ok(self.0.get(py)?.has_ended())
     }
 
+    /// The time that it has gone back to, if any.
+    fn moment(&self, py: Python<'_>) -> PyResult<Option<String>> {
+        Ok(self.0.get(py)?.moment().map(Into::into))
+    }
+
     fn bequest(&self, py: Python<'_>) -> PyResult<Past> {
         Ok(Past(self.0.get(py)?.bequest()))
     }
@@ -385,7 +390,7 @@ impl Connection {
         let session = self.0.get(py)?;
         let view = block(py, async {
             match cut {
-                Some(cut) => session.view_at(session.view_in(cut.parse()?)?, duration(timeout)).await,
+                Some(cut) => session.view_at(session.view_in_text(cut)?, duration(timeout)).await,
                 None => session.view().await,
             }
         });

@@ -54,7 +54,8 @@ impl Reader {
 
     /// Empty unless the view is fixed and ordinary.
     fn cut(&self, py: Python<'_>) -> PyResult<String> {
-        Ok(self.0.get(py)?.cut().map(|cut| cut.to_string()).unwrap_or_default())
+        let reader = self.0.get(py)?;
+        Ok(reader.view().map(|view| reader.session().cut_text(view)).unwrap_or_default())
     }
 
     fn get<'py>(

@@ -45,8 +45,10 @@ enum Whereabouts {
 impl Whereabouts {
     fn of(source: &Source, session: &Session) -> Self {
         match source {
-            Source::Leased(view) => Self::Cut(view.cut().map(|cut| cut.to_string()).unwrap_or_default()),
-            Source::Unleased(view) => Self::Cut(session.cut_of(view).to_string()),
+            Source::Leased(view) => {
+                Self::Cut(view.view().map(|view| session.cut_text(view)).unwrap_or_default())
+            }
+            Source::Unleased(view) => Self::Cut(session.cut_text(view)),
             Source::Copied(file) => Self::Copied(file.clone()),
         }
     }

@@ -24,7 +24,12 @@ class SharedSession(Session):
         self.flush_site(timeout)
 
     def _is_current(self) -> bool:
-        """False once it is closed, or its snapshot has lost its name."""
+        """False once it is closed, or its snapshot has lost its name.
+
+        One on the past serves one call: "now" moves on, and earlier writes may still arrive.
+        """
+        if self._link.moment:
+            return False
         if self.closed or not self._link.cut:
             return not self.closed
         try:

@@ -1,4 +1,3 @@
-# xfail
 """A worker process must be able to go on reading the past that its parent has open. The control opens a snapshot."""
 
 import datetime

@@ -1,4 +1,3 @@
-# xfail
 """`plait://CONTAINER@@TIME/PATH` must work more than once in a process. The control reads a snapshot instead."""
 
 import datetime

@@ -1,4 +1,3 @@
-# xfail
 """The cut of a view of the past must open that view, or be refused. The control takes a view of a snapshot."""
 
 import sys
