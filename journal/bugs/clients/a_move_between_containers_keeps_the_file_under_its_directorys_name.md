@@ -8,6 +8,8 @@ It takes no fault. Both showed in 3 of 3 runs. A move of the directory above fai
 
 **Cause.** `list_tree` in crates/transfer/src/batch.rs reports the hidden files below its top, but not one at the top itself. `remove_seen` in crates/client/src/rename.rs then removes the top's record, which is that file.
 
-**Fix.** Open. Not tried. Copy such a file out first with `plait cat` or through S3.
+**Fix.** A hidden file at the top fails the copy at its end, as one below it does. A move then removes nothing.
+
+**Cost.** Such a directory moves only once the file is moved or deleted.
 
 **Test.** The case of this name.

@@ -8,6 +8,8 @@
 **Cause.** `leads_to_itself` in crates/transfer/src/merge.rs follows a link from its old place only if the source is a `plait://` path, and `link_leads_to` takes every absolute link for harmless.
 An upload never asks whether its source lies in a mount of the target's container.
 
-**Fix.** Open. Not tried. Copy within the mount, with cp(1).
+**Fix.** crates/transfer/src/symlinks.rs judges links for uploads, downloads and copies alike. It follows one from its old place and its new one, and takes a local path in a mount of the container for the container's.
 
-**Test.** The case of this name.
+**Cost.** A link that replaces a file is resolved locally too.
+
+**Test.** The case of this name. `test_no_copy_replaces_what_its_link_leads_to` tries each direction.

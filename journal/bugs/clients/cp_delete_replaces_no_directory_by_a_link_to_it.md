@@ -8,6 +8,8 @@ The manual also says that `--delete` removes what the source has as another kind
 
 **Cause.** `Merge::new` in crates/transfer/src/merge.rs deletes first, and `delete_remote` and `delete_local` in extras.rs never ask where the source's link leads. `postpones` comes later, and guards only a regular file.
 
-**Fix.** Open. Not tried. Leave out `--delete` if the source has links into the target.
+**Fix.** Before it deletes anything, `--delete` fails if a link of the source leads to or into the directory whose place it would take.
 
-**Test.** The case of this name.
+**Cost.** A download with `--delete` walks its destination twice.
+
+**Test.** The case of this name. `test_no_copy_replaces_what_its_link_leads_to` tries each direction.

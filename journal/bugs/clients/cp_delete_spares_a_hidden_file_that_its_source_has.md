@@ -8,6 +8,8 @@ It takes no fault. That showed in 3 of 3 runs, and in 0 of 2 without `--delete`.
 
 **Cause.** `delete_remote` in crates/transfer/src/extras.rs finds the file in the target's listing, and asks the source with `stat_many`, which gives the directory where both have one path. So the file counts as another kind.
 
-**Fix.** Open. Not tried. Roll back without `--delete`. The snapshot still has the file.
+**Fix.** A file stays if the source's directory of that name hides a file.
+
+**Cost.** One look-up for each such name.
 
 **Test.** The case of this name.
