@@ -232,7 +232,8 @@ impl Oracle {
                 is_undone = true;
                 continue;
             }
-            let was_safe = is_live && self.confirmed.acknowledged.has(op);
+            let is_dismissed = !is_shown && self.dismissed.contains(&record.path);
+            let was_safe = is_live && !is_dismissed && self.confirmed.acknowledged.has(op);
             require!(!was_safe || is_safe(op), "kept: {what}, the last copy for the acknowledged {key:?}");
             for &(_, flusher) in self.confirmed.flushed.range((op, SiteId(0))..=(op, SiteId(u8::MAX))) {
                 require!(is_flushed(op, flusher), "flush: {what}, and no other site has the flushed {key:?}");
