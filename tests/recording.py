@@ -1,13 +1,15 @@
 """Records a whole deployment with one release, for later ones to open.
 
-    python tests/recording.py PLAIT [disowned | linked | repaired]
+    python tests/recording.py PLAIT [disowned | linked | past | repaired]
 
 It writes tests/samples/VERSION.tar.gz, once for each release. With `disowned`, and the program of 0.3.0, it
 writes a deployment in which that release has given up a rename. With `linked` it writes one with hard links,
+with `past` one with history, conflicts and a lost write below its floor,
 and with `repaired` one whose files were repaired in place after a declared loss.
 A sample is never recorded again. Its keys were made for it, and open nothing else.
 """
 
+import contextlib
 import hashlib
 import json
 import shutil
@@ -16,6 +18,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import plait
 from deployments import Deployment
 from harness import eventually, noise
 
@@ -195,6 +198,64 @@ def repair_after_a_loss(deployment, scratch):
         shutil.rmtree(folder / node)
 
 
+def describe_the_past(deployment, site):
+    """Each change, each side of a conflict and each lost write, with its bytes."""
+
+    def rows(command):
+        return [json.loads(line) for line in deployment.text(site, command, "sample", "--json").splitlines()]
+
+    def version(path, change, *options):
+        read = ("cat", f"sample/{path}", "--at", change["time"], *options)
+        text = None if change.get("removes") else deployment.text(site, *read)
+        return [path, change["time"], change["site"], change["change"], text]
+
+    sides = [(it["path"], side) for it in rows("conflicts") for side in it["sides"]]
+    ids = [it["id"] for it in rows("lost")]
+    return {
+        "history": [version(it["path"], it) for it in rows("history")],
+        "conflicts": [version(path, side, "--side", side["site"]) for path, side in sides],
+        "lost": {it: deployment.text(site, "lost", "sample", "--get", it, "-") for it in ids},
+    }
+
+
+def make_a_past(deployment):
+    """It needs the Python module of the same release."""
+    for path in deployment.dir.glob("*/node.toml"):
+        path.write_text(path.read_text() + 'retention = "1s"\n')
+    deployment.start(*deployment.nodes())
+    for path, data in [("both", b"first"), ("both", b"second"), ("deleted", b"only in history")]:
+        deployment.run("arden", "put", "--flush", "-", f"sample/{path}", input=data)
+    deployment.run("arden", "rm", "sample/deleted")
+    with (
+        plait.connect(deployment.config("arden"), "sample") as session,
+        contextlib.suppress(KeyError),
+        session.writer("unsaved") as file,
+    ):
+        file.write(b"half of it")
+        raise KeyError
+    deployment.settle(*SITES)
+    deployment.stop(*deployment.nodes("brisk"))
+    for site in SITES:
+        if site == "brisk":
+            deployment.stop(*deployment.nodes("arden"))
+            deployment.start(*deployment.nodes("brisk"))
+            deployment.plait("admin", "vouch", deployment.dir, "brisk")
+            deployment.run("brisk", "ls", "sample")
+        deployment.run(site, "put", "-", "sample/both", input=site.encode())
+        deployment.run(site, "append", "-", "sample/both", input=b" and more")
+    deployment.start(*deployment.nodes("arden"))
+    deployment.settle(*SITES)
+
+    def has_passed(site):
+        floor = deployment.status(site)["floor"]
+        return floor["in_window_bytes"] == floor["overdue_bytes"] == 0 < floor["history_bytes"]
+
+    eventually(lambda: all(map(has_passed, SITES)), "the floor")
+    past = describe_the_past(deployment, "arden")
+    deployment.stop(*deployment.nodes())
+    return past
+
+
 def record(binary, variant=None):
     with tempfile.TemporaryDirectory() as scratch, Deployment(Path(scratch, "sample"), binary) as deployment:
         version = deployment.plait("--version").stdout.decode().split()[1]
@@ -205,6 +266,8 @@ def record(binary, variant=None):
             make_it_disown_a_rename(deployment)
         elif variant == "linked":
             make_hard_links(deployment, Path(scratch))
+        elif variant == "past":
+            expected = make_a_past(deployment)
         elif variant == "repaired":
             repair_after_a_loss(deployment, Path(scratch))
         else:

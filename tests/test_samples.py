@@ -10,7 +10,7 @@ import tarfile
 import pytest
 from deployments import Deployment, loopback_network
 from harness import eventually, noise
-from recording import FOLDER, NETWORK, SITES, describe
+from recording import FOLDER, NETWORK, SITES, describe, describe_the_past
 
 RELEASES = [f"0.{minor}.0" for minor in range(1, 13)]
 
@@ -97,6 +97,20 @@ def test_a_file_that_was_repaired_after_a_loss_outlasts_the_upgrade(index, tmp_p
             deployment.run("arden", "mv", f"sample/{name}", "sample/moved")
             assert deployment.text("arden", "cat", "sample/moved") == text
         assert deployment.text("arden", "ls", "sample").split() == ["moved"]
+
+
+@pytest.mark.parametrize("index", ["kept", "rebuilt"])
+def test_history_conflicts_and_lost_writes_outlast_the_upgrade(index, tmp_path):
+    expected = unpack("0.12.0-past", tmp_path)
+    assert all(expected.values())
+    with Deployment(tmp_path) as deployment:
+        for node in deployment.nodes() if index == "rebuilt" else []:
+            shutil.rmtree(tmp_path / node / "data/index")
+        deployment.start(*deployment.nodes())
+        deployment.settle(*SITES)
+        eventually(lambda: all(deployment.status(it)["floor"]["history_bytes"] for it in SITES), "sweeps")
+        for site in SITES:
+            assert describe_the_past(deployment, site) == expected
 
 
 def refusal(deployment, node, *options):
