@@ -117,6 +117,8 @@ Files with many versions list more slowly, since each name takes a seek past its
 At the end of a seed each site is read as of earlier times, and compared with the oracle's fold. Of the planted mistakes, freeing the bytes that history keeps fails seed 0, and pruning what was there
 at the second floor fails seed 41. A property test compares a pruned index with a whole one. It found that a write was freed too soon if a later rename had not seen it.
 
+A script runs a whole day at the default settings. It takes over three minutes, so it runs only with `--run-ignored all`.
+
 ## Not done: finding
 
 `du`, `find` and a listing of containers. The design is a query that each shard answers by walking its own names, with the filter and the sums at the index, in pages as for `conflicts`.

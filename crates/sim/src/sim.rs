@@ -20,6 +20,8 @@ use crate::{Shape, Tally, ms, shape};
 
 /// A run that lasts longer has a call that never ends.
 const LONGEST_RUN: Duration = Duration::from_secs(900);
+/// A script with so long a history waits for its end.
+const DAY: Duration = Duration::from_secs(86_400);
 
 /// What a run did.
 #[derive(Debug, Default, PartialEq)]
@@ -72,7 +74,8 @@ impl Sim {
                 let (simulated, recovery, digest) = (world.now(), world.recovery, world.digest());
                 return Record { faults, checks, simulated, recovery, digest };
             }
-            assert!(world.run_until_a_task_wakes(LONGEST_RUN), "progress: a call never ended");
+            let longest = if world.history >= DAY { 2 * world.history } else { LONGEST_RUN };
+            assert!(world.run_until_a_task_wakes(longest), "progress: a call never ended");
         }
     }
 

@@ -45,6 +45,24 @@ fn history_lasts_its_length_through_restarts_and_is_then_freed() {
 }
 
 #[test]
+#[ignore = "a day takes minutes"]
+fn history_lasts_a_day_at_the_default_settings() {
+    const HOUR: Duration = ms(3_600_000);
+    let shape = Shape { retention: HOUR / 6, history: HOUR * 24, ..Shape::of(2) };
+    Sim::run(0, &[shape], Trace::Off, async |sim| {
+        sim.sleep(SOON).await;
+        let time = put_and_delete(&sim).await;
+        for _ in 0..3 {
+            sim.sleep(HOUR * 8).await;
+            assert!(has_it(&sim, HOME, time).await);
+        }
+        sim.sleep(HOUR * 2).await;
+        assert!(!has_it(&sim, HOME, time).await);
+        assert_eq!(sim.leftover(), None);
+    });
+}
+
+#[test]
 fn a_full_site_keeps_a_history_that_takes_no_room_and_confirms_flushes() {
     case(&[LONG, LONG], async |sim| {
         let time = put_and_delete(sim).await;
