@@ -10,6 +10,7 @@ use plait_model::history::History;
 use plait_model::lost::Group;
 use plait_model::query::{Answer, Ask, Detail, Query};
 use plait_model::ranges::LaneRanges;
+use plait_model::retained::Unfinished;
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
 use plait_model::{
@@ -345,14 +346,25 @@ impl Replica {
         listed: &BTreeSet<Region>,
     ) -> Result<Option<(Survey, bool)>> {
         let history = &History::back_to(Time::MAX).into();
-        self.survey_twice((retained, None, history), horizon, (lost, &Arc::default()), listed, true)
+        self.survey_twice(
+            (retained, None, history, &Unfinished::new()),
+            horizon,
+            (lost, &Arc::default()),
+            listed,
+            true,
+        )
     }
 
     /// The same for a site that has `lacked` bytes: no record that names those supersedes another. It gives second
     /// lists by `shown`, which retains no more, and removes no record unless it `prunes`. What `history` needs stays.
     pub fn survey_twice(
         &self,
-        (retained, shown, history): (&Arc<Retained>, Option<&Arc<Retained>>, &Arc<History>),
+        (retained, shown, history, unfinished): (
+            &Arc<Retained>,
+            Option<&Arc<Retained>>,
+            &Arc<History>,
+            &Unfinished,
+        ),
         horizon: &Arc<Cut>,
         (lost, lacked): (&[Lost], &Arc<LaneRanges>),
         listed: &BTreeSet<Region>,
@@ -378,6 +390,7 @@ impl Replica {
             frontier: self.frontier(),
             retained,
             history,
+            unfinished,
             contested: &self.contested,
             lost,
             lacked,

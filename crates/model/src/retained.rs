@@ -118,6 +118,9 @@ impl Retained {
     }
 }
 
+/// The abandoned logs that are known to end in an unfinished change. `plait lost` lists the others, so their bytes stay.
+pub type Unfinished = std::collections::BTreeSet<(LaneId, crate::LogId)>;
+
 /// What a node has bound itself to, and keeps on its disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pledge {

@@ -215,10 +215,21 @@ fn run(slot: &Slot, job: IndexJob) -> Result<Option<IndexOutcome>, Error> {
                 .filter(|answers| !matches!(answers, Err(Error::Behind | Error::Expired | Error::NoRoom)));
             IndexOutcome::Answered { asker, answers: answers.transpose()? }
         }
-        IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes, history } => {
+        IndexJob::Survey {
+            id,
+            retained,
+            horizon,
+            topology,
+            listed,
+            lacked,
+            shown,
+            prunes,
+            history,
+            unfinished,
+        } => {
             let survey = |replica: &Replica| {
                 replica.survey_twice(
-                    (&retained, shown.as_ref(), &history),
+                    (&retained, shown.as_ref(), &history, &unfinished),
                     &horizon,
                     (&topology.lost, &lacked),
                     &listed,

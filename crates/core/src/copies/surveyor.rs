@@ -145,9 +145,19 @@ impl Surveyor {
         let listed = questions.values().flat_map(|question| question.listed.iter().copied()).collect();
         let shown = basis.shown.clone().filter(|_| questions.values().any(|it| it.asks_what_shows));
         let (lacked, prunes) = (basis.lacked.clone(), may_prune(&basis));
-        let history = basis.history.clone();
-        let job =
-            IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes, history };
+        let (history, unfinished) = (basis.history.clone(), basis.unfinished.clone());
+        let job = IndexJob::Survey {
+            id,
+            retained,
+            horizon,
+            topology,
+            listed,
+            lacked,
+            shown,
+            prunes,
+            history,
+            unfinished,
+        };
         cx.emit(Output::Index(self.shard, job));
         self.running = Some(Pass { id, began: cx.now(), revision: basis.id, questions });
         self.last = Some(basis);

@@ -145,6 +145,7 @@ pub enum IndexJob {
         id: u64,
         retained: Arc<Retained>,
         horizon: Arc<Cut>,
+        unfinished: Arc<plait_model::retained::Unfinished>,
         topology: Arc<Topology>,
         listed: BTreeSet<Region>,
         /// No record that names bytes in these supersedes another.

@@ -6,6 +6,7 @@
 mod ageing;
 mod block_table;
 mod blocks;
+mod dropped;
 mod pass;
 mod past;
 mod pruned;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 
 use plait_model::history::History;
 use plait_model::ranges::LaneRanges;
+use plait_model::retained::Unfinished;
 use plait_model::topology::Lost;
 use plait_model::usage::{Listed, Region, Survey};
 use plait_model::{Ranges, Retained};
@@ -44,6 +46,7 @@ pub struct Inquiry<'a> {
     pub frontier: Frontier,
     pub retained: &'a Arc<Retained>,
     pub history: &'a Arc<History>,
+    pub unfinished: &'a Unfinished,
     pub contested: &'a Contested,
     pub lost: &'a [Lost],
     /// The site may lack the bytes in these.

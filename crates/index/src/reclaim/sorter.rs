@@ -6,8 +6,8 @@ use plait_model::archived::Expiry;
 use plait_model::{Block, Position, Ranges, Retained, View};
 use serde::{Deserialize, Serialize};
 
-use super::Inquiry;
 use super::past::Past;
+use super::{Inquiry, dropped};
 use crate::absent::Absent;
 use crate::error::Result;
 use crate::partial;
@@ -40,7 +40,7 @@ pub struct Sorter<'a> {
     present: Judge<'a>,
     past: Past<'a>,
     void_writes: VoidWrites<'a>,
-    /// Of the last record: whether a view may apply it, and whether it is kept as a void write.
+    /// Of the last record: whether a view may apply it, and whether it is kept as a void or dropped write.
     counts: bool,
     is_void: bool,
     /// Its bytes that stay because its others are lost.
@@ -80,7 +80,8 @@ impl<'a> Sorter<'a> {
             self.inquiry.contested.suspect(name);
         }
         let is_void = self.void_writes.keeps(name, record)? && !is_abandoned;
-        self.is_void = is_void && record.is_kept_if_void;
+        self.is_void = (is_void && record.is_kept_if_void)
+            || (is_abandoned && dropped::is_listed(self.inquiry, name, record, position)?);
         let Inquiry { table, lost, .. } = *self.inquiry;
         self.survivors = partial::survivors(
             table,

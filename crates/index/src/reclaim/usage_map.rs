@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use plait_model::history::History;
 use plait_model::ranges::LaneRanges;
+use plait_model::retained::Unfinished;
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
 use plait_model::{Block, Change, Container, LaneId, Offset, Position, Retained, Time};
@@ -50,6 +51,7 @@ pub struct UsageMap {
     /// It has met the records up to here, and judged by these.
     frontier: Frontier,
     retained: Arc<Retained>,
+    unfinished: Unfinished,
     lost: Vec<Lost>,
     lacked: Arc<LaneRanges>,
     block_table: BlockTable,
@@ -73,6 +75,7 @@ impl UsageMap {
         Self {
             frontier: Frontier::new(),
             retained: inquiry.retained.clone(),
+            unfinished: inquiry.unfinished.clone(),
             lost: inquiry.lost.to_vec(),
             lacked: inquiry.lacked.clone(),
             block_table: BlockTable::new(Scratch::new(dir, budget)),
@@ -105,6 +108,7 @@ impl UsageMap {
             || !retained.follows(&self.retained)
             || retained.kept != self.retained.kept
             || !retained.abandoned().eq(self.retained.abandoned())
+            || *inquiry.unfinished != self.unfinished
             || lost != self.lost
             || !self.can_follow(inquiry.history)
             || *inquiry.lacked != self.lacked

@@ -67,7 +67,7 @@ fn a_site_keeps_all_that_a_loss_of_what_it_lacks_can_bring_back() {
         let (horizon, listed) =
             (Arc::new(pruned.cut.clone()), [Region { lane: LaneId(1), number: 0 }].into());
         let survey = pruned.replica.survey_twice(
-            (&retained, None, &super::rig::no_history()),
+            (&retained, None, &super::rig::no_history(), &Default::default()),
             &horizon,
             (&[], &ranges),
             &listed,

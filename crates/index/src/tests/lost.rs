@@ -31,7 +31,7 @@ fn kept(s: &Script, lacked: &[u64], lost: &[Lost]) -> Vec<u64> {
     let lacked = Arc::new(lacked.iter().map(|&id| (LaneId(1), id..id + 4)).collect());
     let (retained, listed) = (retained(&s.cut, &[]), [Region { lane: LaneId(1), number: 0 }].into());
     let survey = s.replica.survey_twice(
-        (&retained, None, &super::rig::no_history()),
+        (&retained, None, &super::rig::no_history(), &Default::default()),
         &retained.horizon,
         (lost, &lacked),
         &listed,

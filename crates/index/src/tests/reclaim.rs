@@ -426,7 +426,7 @@ fn a_snapshot_keeps_a_block_that_a_rename_took_while_the_site_lacks_it() {
     let (retained, lacked) =
         (retained(&script.cut, &[&snapshot]), Arc::new([(LaneId(1), 100..104)].into_iter().collect()));
     let survey = script.replica.survey_twice(
-        (&retained, None, &super::rig::no_history()),
+        (&retained, None, &super::rig::no_history(), &Default::default()),
         &retained.horizon,
         (&[], &lacked),
         &BTreeSet::new(),

@@ -8,7 +8,7 @@ use std::{
 
 use plait_model::history::{History, Leased, Lengths, Reach};
 use plait_model::ranges::LaneRanges;
-use plait_model::retained::Claim;
+use plait_model::retained::{Claim, Unfinished};
 use plait_model::status::FloorHold;
 use plait_model::{Cut, LaneId, NodeId, Offset, Retained, Time};
 use serde::{Deserialize, Serialize};
@@ -112,6 +112,7 @@ pub struct Revision {
     pub retained: Arc<Retained>,
     pub history: Arc<History>,
     pub lengths: Arc<Lengths>,
+    pub unfinished: Arc<Unfinished>,
     pub permit: Arc<Permit>,
     /// It covers the parts of the site's cut of which it has no copy with its bytes. What the records
     /// that name those would replace stays: it may be all that is left if another site is lost.

@@ -59,10 +59,21 @@ impl Indexes {
                     }
                 }
             }
-            IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes, history } => {
+            IndexJob::Survey {
+                id,
+                retained,
+                horizon,
+                topology,
+                listed,
+                lacked,
+                shown,
+                prunes,
+                history,
+                unfinished,
+            } => {
                 let survey = |replica: &Replica| {
                     replica.survey_twice(
-                        (&retained, shown.as_ref(), &history),
+                        (&retained, shown.as_ref(), &history, &unfinished),
                         &horizon,
                         (&topology.lost, &lacked),
                         &listed,

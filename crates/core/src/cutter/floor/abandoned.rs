@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use plait_model::retained::Unfinished;
 use plait_model::{Cut, LaneId, LogId, Offset, Retained};
 use plait_protocol::wire::round::NeedKind;
 
@@ -33,6 +34,16 @@ pub fn find(scene: &Scene, floor: &Cut, before: &Retained) -> Vec<(LaneId, LogId
     }
     let is_held = |&(lane, log, from): &_| scene.base.reach(lane, log) <= from && from < floor.upto(lane);
     found.into_iter().map(|((lane, log), from)| (lane, log, from)).filter(is_held).collect()
+}
+
+pub fn unfinished(scene: &Scene, abandoned: impl Iterator<Item = (LaneId, LogId, Offset)>) -> Unfinished {
+    let is_unfinished = |&(lane, log, _): &(LaneId, LogId, Offset)| {
+        let offers = scene.roster.reports().flat_map(|(_, report)| &report.offers);
+        let mut needs =
+            offers.filter(|it| it.lane == lane && it.upto >= scene.base.upto(lane)).flat_map(|it| &it.needs);
+        needs.find(|it| it.0 == log).is_some_and(|(_, first)| first.kind == NeedKind::Unfinished)
+    };
+    abandoned.filter(is_unfinished).map(|(lane, log, _)| (lane, log)).collect()
 }
 
 pub fn held_back(mut horizon: Arc<Cut>, abandoned: Vec<(LaneId, LogId, Offset)>) -> Arc<Cut> {

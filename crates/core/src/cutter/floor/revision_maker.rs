@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use plait_model::ranges::LaneRanges;
-use plait_model::retained::{Kept, KeptSet};
+use plait_model::retained::{Kept, KeptSet, Unfinished};
 use plait_model::{Cut, LaneCut, Retained};
 use plait_protocol::wire::floor::{Permit, Revision};
 use plait_protocol::wire::round::Presence;
@@ -28,6 +28,7 @@ struct Draft {
     id: u64,
     floor: Arc<Cut>,
     horizon: Arc<Cut>,
+    unfinished: Arc<Unfinished>,
     permit: Arc<Permit>,
     /// The snapshots are read at the floor, then at the site's cut with and without the logs that it holds back.
     unread: Vec<CatalogRead>,
@@ -117,11 +118,14 @@ impl RevisionMaker {
         let horizon = Arc::new(Cut { lanes, ..Cut::default() });
         let held = Some(scene.base).filter(|base| !base.covers(&horizon));
         let unread = held.into_iter().chain([&horizon, &floor]).cloned().map(CatalogRead::new).collect();
-        let horizon = abandoned::held_back(horizon, abandoned::find(scene, &floor, self.before(cx)));
+        let abandoned = abandoned::find(scene, &floor, self.before(cx));
+        let unfinished = abandoned::unfinished(scene, abandoned.iter().copied()).into();
+        let horizon = abandoned::held_back(horizon, abandoned);
         self.draft = Some(Draft {
             id: cx.next_id(),
             floor,
             horizon,
+            unfinished,
             permit,
             unread,
             read: Vec::new(),
@@ -155,6 +159,7 @@ impl RevisionMaker {
         let same = self.current.as_ref().filter(|it| it.retained.floor.covers(&floor));
         let has_abandoned = |it: &Arc<Revision>| {
             !abandoned::find(scene, &floor, &it.retained).into_iter().eq(it.retained.abandoned())
+                || !abandoned::unfinished(scene, it.retained.abandoned()).is_subset(&it.unfinished)
         };
         if is_wanted || same.is_some_and(has_abandoned) || (same.is_none() && !floor.lanes.is_empty()) {
             let permit = same.map(|it| it.permit.clone()).unwrap_or_default();
@@ -175,7 +180,8 @@ impl RevisionMaker {
             draft.read.push(read.advance(cx)?);
             draft.unread.pop();
         }
-        let Draft { id, floor, horizon, permit, mut read, cut, lacked, losses, .. } = self.draft.take()?;
+        let Draft { id, floor, horizon, unfinished, permit, mut read, cut, lacked, losses, .. } =
+            self.draft.take()?;
         let before = self.before(cx);
         let at_floor = read.remove(0);
         // One that was deleted before any revision kept it stays gone, even while its deletion is held back.
@@ -197,8 +203,19 @@ impl RevisionMaker {
         let follows = |it: &&Arc<Revision>| retained.follows(&it.retained) && !retained.resumes(&it.retained);
         let oldest = self.current.as_ref().filter(follows).map_or(id, |it| it.oldest);
         let permit = if !permit.processes.is_empty() && checks.permit(id) { permit } else { Arc::default() };
-        let revision =
-            Revision { term, id, oldest, retained, history, lengths, permit, lacked, losses, shown };
+        let revision = Revision {
+            term,
+            id,
+            oldest,
+            retained,
+            history,
+            lengths,
+            unfinished,
+            permit,
+            lacked,
+            losses,
+            shown,
+        };
         Some((self.current.insert(Arc::new(revision)).clone(), change))
     }
 }

@@ -207,6 +207,13 @@ fn a_lost_sites_rename_shows(is_its_cut_heard: bool) {
             assert_eq!(read(sim, home, "f").await.as_deref(), Some("bytes"));
             assert!(crate::lost::lists_only(sim, home, "g", b"bytes").await.why.starts_with("dropped"));
         }
+        publish(sim, survivor, "f", "a second run").await;
+        sim.sleep(AGES * 2).await;
+        let entry = crate::lost::lists_only(sim, survivor, "g", b"bytes").await;
+        let freed = crate::freeing::freed(sim, 1).await;
+        open(sim, survivor).await.session.dismiss(&[entry]).await.unwrap();
+        sim.sleep(AGES * 2).await;
+        assert!(crate::freeing::freed(sim, 1).await > freed);
     });
 }
 
