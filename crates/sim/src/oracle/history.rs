@@ -101,6 +101,8 @@ pub struct Op {
     pub planned_at: OpSet,
     /// A node refused it or one before it, so the session may have dropped it.
     pub refused: bool,
+    /// Its session has sent it again since the last refusal.
+    pub is_resent: bool,
     /// It was refused, and no disk had an earlier attempt when its session went on.
     pub has_vanished: bool,
     /// Its caller was told that it changed nothing.

@@ -198,7 +198,9 @@ impl Oracle {
                 if let Some(&id) =
                     self.history.by_key.get(&OrderKey { time: op.time, session: session.id }) =>
             {
-                self.history.ops[id].borrowed.iter_mut().for_each(|blocks| blocks.extend(blocks_of(op)));
+                let known = &mut self.history.ops[id];
+                (known.is_resent, known.has_vanished) = (true, false);
+                known.borrowed.iter_mut().for_each(|blocks| blocks.extend(blocks_of(op)));
             }
             Request::Call { id, call, basis } if basis.as_of.is_none() => {
                 let new = || (call.clone(), session.viewed.clone(), session.own.clone());
@@ -212,7 +214,7 @@ impl Oracle {
     fn first_sent(&mut self, number: SessionNumber, op: &wire::Op) {
         for id in 0..self.history.ops.len() {
             let it = &self.history.ops[id];
-            if it.session == number && it.refused && it.returned.is_none() {
+            if it.session == number && it.refused && !it.is_resent && it.returned.is_none() {
                 self.history.ops[id].has_vanished = !self.is_on_a_disk(id);
             }
         }
@@ -266,6 +268,7 @@ impl Oracle {
             own_put,
             planned_at,
             refused: false,
+            is_resent: false,
             has_vanished: false,
             void: false,
             returned: None,
@@ -282,7 +285,7 @@ impl Oracle {
             Reply::Refused { seq, elsewhere: false, error } => {
                 let later = self.history.ops.iter_mut().filter(|op| op.session == session && op.seq >= *seq);
                 for op in later {
-                    op.refused = true;
+                    (op.refused, op.is_resent) = (true, false);
                     if op.leans && op.seq == *seq && matches!(error, Error::Unavailable(_)) {
                         self.sessions[session].refused_a_rename = Some(self.now);
                     }
