@@ -7,6 +7,8 @@ that named it. The call succeeded, and the copy had the new manifest but not the
 
 **Cause.** `get` in python/plait/filesystem/_reads.py lists the tree at one view, and opens another for each 256 files. By reading, `copy` in _moves.py has the same flaw: it lists once, and copies each file from the latest view.
 
-**Fix.** Open. Not tried. Use `plait cp -r`, a session's `download`, or a snapshot's URL, which read one cut.
+**Fix.** The call [keeps one view](../clients/cat_of_a_pattern_reads_one_cut.md) for each container.
+
+**Cost.** That view holds back freeing until the call ends.
 
 **Test.** The case of this name.

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, Self
 from fsspec import AbstractFileSystem
 from fsspec.utils import stringify_path
 
+from .._reading import View
 from .._session import Session
 from ..errors import Error, UnavailableError
 from ._sessions import DefaultConfig, Sessions, SharedSession
@@ -50,6 +51,8 @@ class _Call:
 
     refreshed: dict[str, SharedSession] = field(default_factory=dict)
     unsettled: SharedSession | None = None
+    views: dict[str, View] | None = None
+    """Those that all its reads use, if it reads one cut."""
 
 
 class Base(AbstractFileSystem):
@@ -122,6 +125,34 @@ class Base(AbstractFileSystem):
         if call.unsettled:
             self._settle_now(call.unsettled)
 
+    @contextlib.contextmanager
+    def _at_one_cut(self) -> Iterator[Self]:
+        """A stand-in whose reads of a container all use one view."""
+        with self._as_one_call() as fs:
+            call = fs._call
+            assert call
+            if call.views is not None:
+                yield fs
+                return
+            call.views = {}
+            try:
+                yield fs
+            finally:
+                views, call.views = call.views, None
+                for view in views.values():
+                    view.close()
+
+    def _shared_view(self, container: str) -> View | None:
+        if not (call := self._call) or call.views is None:
+            return None
+        if container not in call.views:
+            call.views[container] = self._fresh(container).view()
+        return call.views[container]
+
+    def _view(self, container: str) -> contextlib.AbstractContextManager[View]:
+        shared = self._shared_view(container)
+        return contextlib.nullcontext(shared) if shared else self._fresh(container).view()
+
     def _split(self, name: str) -> tuple[str, str]:
         name = self._strip_protocol(name)
         container, _, path = name.partition("/")
@@ -136,19 +167,21 @@ class Base(AbstractFileSystem):
         return {self._fresh(container): group for container, group in self._by_container(names).items()}
 
     def _in_batches(self, remote: list[str], other: list[str]) -> Iterator[tuple[SharedSession, list[Pair]]]:
-        """Runs of names in one container, each with its path there and its partner.
-
-        What was written to one container is published before the next has its turn, so all shows in order.
-        """
+        """Runs of names in one container, each with its path there and its partner."""
         pairs = (
             Pair(name, *self._split(name), partner) for name, partner in zip(remote, other, strict=False)
         )
         for container, run in itertools.groupby(pairs, lambda pair: pair.container):
-            if (call := self._call) and (earlier := call.unsettled):
-                call.unsettled = None
-                self._settle_now(earlier)
+            self._turn_to(self._fresh(container))
             while batch := list(itertools.islice(run, BATCH)):
                 yield self._fresh(container), batch
+
+    def _turn_to(self, session: SharedSession) -> None:
+        """What the call has written to another container shows first, at every site."""
+        if (call := self._call) and (earlier := call.unsettled) and earlier is not session:
+            call.unsettled = None
+            self._settle_now(earlier)
+            session._link.connection().carry_on_from(earlier._link.connection())
 
     def _by_container(self, names: Iterable[str]) -> dict[str, dict[str, str]]:
         groups: dict[str, dict[str, str]] = defaultdict(dict)

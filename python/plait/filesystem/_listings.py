@@ -38,8 +38,8 @@ class Listings(Base):
             self._locate(name)[0]._check_known()
 
     def _stat(self, name: str, follow: bool) -> Stat:
-        session, path = self._locate(name)
-        return session.stat(path, follow_symlinks=follow)
+        container, path = self._split(name)
+        return (self._shared_view(container) or self._fresh(container)).stat(path, follow_symlinks=follow)
 
     def _kind(self, name: str, follow: bool = True) -> str | None:
         try:
@@ -68,7 +68,8 @@ class Listings(Base):
 
     def _are_dirs(self, names: list[str]) -> Iterator[bool]:
         for session, batch in self._in_batches(names, names):
-            for pair, stat in zip(batch, session.stat_many(it.path for it in batch), strict=True):
+            reader = self._shared_view(batch[0].container) or session
+            for pair, stat in zip(batch, reader.stat_many(it.path for it in batch), strict=True):
                 yield stat is not None and (stat.is_dir or (stat.is_symlink and self.isdir(pair.name)))
 
     def islink(self, path: str) -> bool:
@@ -92,8 +93,8 @@ class Listings(Base):
 
     def _below(self, path: str, recursive: bool, enters_links: bool = False) -> tuple[Info, list[Info]]:
         """Describes `path`, and what lies below it, at one cut."""
-        (session, inner), name = self._locate(path), self._strip_protocol(path)
-        with session.view() as view:
+        (container, inner), name = self._split(path), self._strip_protocol(path)
+        with self._view(container) as view:
             top = view.stat(inner, follow_symlinks=True)
             below = list(_describe_all(view, top.path, name, recursive, enters_links)) if top.is_dir else []
         return describe(top, name), below

@@ -8,7 +8,6 @@ from typing import Any, NamedTuple, TypeAlias
 
 from .. import _args
 from .._records import Place, Stat
-from .._session import Session
 from ..errors import InvalidError, LinkError, _from_errno
 from ._base import Pair
 from ._listings import MISSING, check_depth
@@ -95,6 +94,7 @@ class Moves(Writes):
             _check_apart(moves)
             _keep_emptied(moves)
             for source, old, target, new in moves:
+                fs._turn_to(target)
                 if source is target:
                     source.rename(old, new)
                 else:
@@ -102,7 +102,7 @@ class Moves(Writes):
                         target._copy_from(view, old, new)
                         fs._settle_now(target)
                         # No site may show the removal, or outlive this one with it, without the copy.
-                        source.wait_for(Session.token(target), fs._timeout)
+                        source._link.connection().rely_on(target._link.connection())
                         source._remove_seen(view, old)
                 fs._settle(source)
 

@@ -5,6 +5,7 @@ import os
 import secrets
 from collections import defaultdict
 from collections.abc import Iterator
+from glob import has_magic
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -71,7 +72,7 @@ class Reads(Listings):
             by_container[container].append((number, span and (_args.path(path), *_args.span(*span))))
         found: dict[int, bytes | Error] = {}
         for container, ranges in by_container.items():
-            with self._fresh(container).view() as view:
+            with self._view(container) as view:
                 contents = iter(view._reader().get_ranges([plain for _, plain in ranges if plain]))
                 for number, plain in ranges:
                     content = next(contents) if plain else None
@@ -94,6 +95,14 @@ class Reads(Listings):
         start: Bound = None,
         end: Bound = None,
         **options: Any,
+    ) -> bytes | dict[str, bytes | Error]:
+        path = path if is_one(path) else list(path)
+        lists = recursive or any(has_magic(str(name)) for name in ([path] if is_one(path) else path))
+        with self._at_one_cut() if lists else contextlib.nullcontext(self) as fs:
+            return fs._cat_all(path, recursive, on_error, start, end, options)
+
+    def _cat_all(
+        self, path: Any, recursive: bool, on_error: str, start: Bound, end: Bound, options: dict[str, Any]
     ) -> bytes | dict[str, bytes | Error]:
         names = self.expand_path(path, recursive=recursive)
         if (
@@ -121,7 +130,7 @@ class Reads(Listings):
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        with self._as_one_call() as fs:
+        with self._at_one_cut() as fs:
             names, targets = pair_up(fs, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
             if is_one(lpath):
                 top = Path(LocalFileSystem._strip_protocol(lpath))
@@ -133,8 +142,8 @@ class Reads(Listings):
                 AbstractFileSystem.get(fs, names, targets, callback=callback, **options)
                 return
             callback.set_size(len(targets))
-            for session, batch in fs._in_batches(names, targets):
-                with session.view() as view:
+            for _, batch in fs._in_batches(names, targets):
+                with fs._view(batch[0].container) as view:
                     found = view._reader().small_files(_args.paths(it.path for it in batch), SMALL)
                     for pair, file in callback.wrap(zip(batch, found, strict=True)):
                         with callback.branched(pair.name, pair.other) as child:
@@ -155,8 +164,8 @@ class Reads(Listings):
                 with _local_copy(fs._stat(rpath, follow=True), lpath) as target:
                     AbstractFileSystem.get_file(fs, rpath, target, callback, **options)
             else:
-                session, path = fs._locate(rpath)
-                with session.view() as view:
+                container, path = fs._split(rpath)
+                with fs._view(container) as view:
                     _download(view, path, None, lpath, callback)
 
 

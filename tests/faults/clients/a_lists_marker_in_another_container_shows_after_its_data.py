@@ -1,4 +1,3 @@
-# xfail
 """docs/fsspec.md: "A list is written in its order, so its last file can mark the others as done." One `pipe` writes 20 MB to
 one container, and then a marker to another. At a second site, behind a link of 40 Mbit/s, whoever sees the marker must
 find the data. In the control both are in one container."""

@@ -1,4 +1,3 @@
-# xfail
 """fsspec's `cat` "reads a container's files at one cut". One session puts a part, and then a manifest with the number of
 parts. Each answer of `cat("c/d/*")` and of `cat("c/d", recursive=True)` must have every part that its manifest counts.
 The control names the files in a list."""

@@ -1,4 +1,3 @@
-# xfail
 """fsspec's `get` of a tree must not give a write without the one that its writer had made before.
 
 During the call a writer adds a part, and then names it in the manifest. The control writes before the call.

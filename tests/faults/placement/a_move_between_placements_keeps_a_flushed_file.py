@@ -1,4 +1,3 @@
-# xfail
 """A flushed file is in an ordinary container. `genomes` is placed at Arden and Brisk, and Brisk is cut off. A job at Arden moves the file there
 with fsspec's `mv`, and Arden is then lost. The move may fail. The file must be at its old or its new place.
 In the control `genomes` is an ordinary container."""
