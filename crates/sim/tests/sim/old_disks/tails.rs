@@ -68,7 +68,7 @@ fn an_unacknowledged_delete_spares_what_was_flushed_after_a_change_of_topology()
 }
 
 /// The node goes on with the delete after the fault, which begins just before the job sends that. The job is killed.
-fn a_running_node_returns_with_a_delete(is_cut_off: bool) {
+fn a_running_node_returns_with_a_delete(is_cut_off: bool, check: impl AsyncFn(&Sim) + Copy + 'static) {
     unsettled_case(&[BRIEF, BRIEF], async move |sim| {
         publish(sim, node(0, 1), "log", "first").await;
         let deleter = open(sim, HOME).await;
@@ -83,19 +83,29 @@ fn a_running_node_returns_with_a_delete(is_cut_off: bool) {
         flush_an_append(sim).await;
         sim.world().heal([apart]);
         sim.world().set_paused(HOME, false);
-        the_append_stays(sim).await;
+        check(sim).await;
     });
 }
 
 #[test]
 fn a_delete_in_a_paused_nodes_socket_spares_what_was_flushed_since() {
-    a_running_node_returns_with_a_delete(false);
+    a_running_node_returns_with_a_delete(false, the_append_stays);
 }
 
 #[test]
 #[should_panic(expected = "a flushed append is in no file")]
 fn a_cut_off_nodes_unacknowledged_delete_spares_what_was_flushed_since() {
-    a_running_node_returns_with_a_delete(true);
+    a_running_node_returns_with_a_delete(true, the_append_stays);
+}
+
+#[test]
+fn an_append_that_a_cut_off_nodes_delete_voids_is_listed_as_lost() {
+    a_running_node_returns_with_a_delete(true, async |sim| {
+        sim.sleep(AGES * 3).await;
+        for home in [HOME, node(1, 0)] {
+            crate::lost::lists_only(sim, home, "log", b" flushed").await;
+        }
+    });
 }
 
 #[test]
