@@ -89,6 +89,19 @@ class Link:
             self._past = self._connection.bequest()
 
 
+class LinkWithTimeout:
+    """Stands for a link, and gives its calls another time-out."""
+
+    def __init__(self, link: Link, timeout: float) -> None:
+        self._link, self._timeout = link, timeout
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self._link, name)
+
+    def connection(self) -> _native.Connection:
+        return self._link.connection().with_timeout(self._timeout)
+
+
 # Not a WeakSet, whose iteration fails if another thread adds to it.
 _links: set["weakref.ref[Link]"] = set()
 

@@ -54,7 +54,7 @@ impl Session {
     }
 
     async fn status_in(&self, zone: Option<ZoneId>) -> Option<Status> {
-        let session = self.visit(zone?, ANY_CONTAINER, self.0.timeout.min(10 * PATIENCE)).await.ok()??;
+        let session = self.visit(zone?, ANY_CONTAINER, self.1.timeout.min(10 * PATIENCE)).await.ok()??;
         session.status_with_index().await.ok()
     }
 

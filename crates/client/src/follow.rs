@@ -295,7 +295,7 @@ impl Follow {
         let asking = async {
             if rest.lease.is_none() {
                 let cut = rest.since.bookmark.cut().clone();
-                match session.view_at(cut.into(), session.0.timeout).await {
+                match session.view_at(cut.into(), session.1.timeout).await {
                     lease @ (Ok(_) | Err(Error::Expired(_))) => rest.lease = Some(lease),
                     Err(error) => return Err(error),
                 }

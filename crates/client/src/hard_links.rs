@@ -127,7 +127,7 @@ impl Session {
             return Ok(None);
         };
         let name = Path::file(format!("{LINKS}/{:x}", identity.root))?;
-        let claim = self.acquire(Wants::default().name(&name, Span::CREATION), self.0.timeout).await?;
+        let claim = self.acquire(Wants::default().name(&name, Span::CREATION), self.1.timeout).await?;
         let names = file.ties.names().iter().chain([&file.path]);
         Ok(Some(names.fold(claim, |claim, name| claim.for_writes_to(self, name))))
     }
@@ -135,7 +135,7 @@ impl Session {
     /// Like [`Self::claim_links`], for all files at once.
     pub(crate) async fn claim_all_links(&self) -> Result<Claim> {
         let all = Path::file(LINKS)?;
-        let claim = self.acquire(Wants::default().tree(&all), self.0.timeout).await?;
+        let claim = self.acquire(Wants::default().tree(&all), self.1.timeout).await?;
         self.await_tree(&all).await.map(|()| claim)
     }
 
@@ -235,7 +235,7 @@ impl Session {
                 let too_long = |_| Error::Invalid(format!("{:?} has too many pieces to link", fullest.path));
                 (draft.part, draft.lease) = (part.try_into().map_err(too_long)?, view.lease.clone());
             }
-            self.queue_whole(drafts, self.0.timeout).await?.await?;
+            self.queue_whole(drafts, self.1.timeout).await?.await?;
             changed.push(name.path.clone());
         }
         let branch = names[0].ties.branch;

@@ -39,7 +39,7 @@ fn are_covered(cuts: &[CutName], marks: &[CutName]) -> bool {
 
 impl Session {
     fn deadline(&self) -> Now {
-        self.port().now().saturating_add(self.0.timeout)
+        self.port().now().saturating_add(self.1.timeout)
     }
 
     fn attempt(&self, key: LockKey, want: Span, deadline: Now) -> (Calling, Version) {
@@ -208,7 +208,7 @@ impl Session {
     /// Makes later views have the writes at and below `top`. Unlike [`Self::await_site`] it does without a minority of
     /// nodes that is down, so they may lack a write from before those went.
     pub async fn await_tree(&self, top: &Path) -> Result<()> {
-        self.port().drain(self.0.timeout).await?;
+        self.port().drain(self.1.timeout).await?;
         let key = LockKey::new(LockKind::Tree, top);
         self.call(Call::Lock(LockCall::Look(key, Tellers::NotEarly))).await.map(drop)
     }

@@ -179,7 +179,7 @@ impl Session {
         let mut lost = self.lost_in_its_zone().await?;
         if let Some(config) = self.0.config.get().filter(|_| self.zone().is_placed()) {
             lost.rest =
-                LostWrites::misplaced(config, self.container().as_str(), self.0.timeout).await?.map(Box::new);
+                LostWrites::misplaced(config, self.container().as_str(), self.1.timeout).await?.map(Box::new);
         }
         Ok(lost)
     }
@@ -228,7 +228,7 @@ impl Session {
         if let Some(config) =
             self.0.config.get().filter(|_| writes.iter().any(|it| it.source != self.source()))
         {
-            for (session, _) in misplaced::sessions(config, self.container().as_str(), self.0.timeout).await?
+            for (session, _) in misplaced::sessions(config, self.container().as_str(), self.1.timeout).await?
             {
                 session.dismiss_in_its_zone(writes).await?;
                 session.close().await?;

@@ -400,7 +400,7 @@ impl Session {
         let _hold = self.0.gate.hold(ends.clone()).await;
         // The view must have the session's writes there, or a pipelined one would stay behind.
         if ahead.is_none() && self.is_writing_at(&ends) {
-            self.port().drain(self.0.timeout).await?;
+            self.port().drain(self.1.timeout).await?;
         }
         let read = async { if let Some(read) = ahead { Ok(read) } else { self.read_ends(ends).await } };
         let ((), FirstRead { view, layout, losses }, ()) =
@@ -426,10 +426,10 @@ impl Session {
         if let Some(path) = replaced {
             // It must sort before the new directory's record, so it is an operation of its own.
             let draft = Draft { edits: vec![Edit { path, change: bare_departure() }], ..Draft::default() };
-            self.queue_whole(vec![draft], self.0.timeout).await?.await?;
+            self.queue_whole(vec![draft], self.1.timeout).await?.await?;
         }
         let parts = drafts.iter().filter(|draft| draft.part > 0).count();
-        let timeout = self.0.timeout.saturating_mul(1 + (drafts.len() / 256 + parts / 2) as u32);
+        let timeout = self.1.timeout.saturating_mul(1 + (drafts.len() / 256 + parts / 2) as u32);
         self.queue_whole(drafts, timeout).await.map(Some)
     }
 
@@ -442,7 +442,7 @@ impl Session {
         let _shut = self.0.gate.shut().await;
         // A change in several parts may follow nothing that is unacknowledged.
         if drafts.len() > 1 {
-            self.port().drain(self.0.timeout).await?;
+            self.port().drain(self.1.timeout).await?;
         }
         Ok(self.awaited().queue_now(drafts, timeout))
     }

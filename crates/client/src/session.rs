@@ -46,16 +46,16 @@ impl Default for Options {
 #[derive(Clone)]
 pub struct Session(pub(crate) Arc<Inner>, pub(crate) Manner);
 
-/// How the writes through one handle are sent.
-#[derive(Clone, Default)]
+/// How the calls through one handle are made.
+#[derive(Clone)]
 pub(crate) struct Manner {
+    pub timeout: Duration,
     pub series: Option<Series>,
     pub is_awaited: bool,
 }
 
 pub(crate) struct Inner {
     pub port: Arc<Port>,
-    pub timeout: Duration,
     pub gate: crate::gate::Gate,
     pub trees: crate::locks::Trees,
     pub container: Container,
@@ -139,14 +139,13 @@ impl Session {
         let session = Self(
             Arc::new(Inner {
                 port: port.clone(),
-                timeout: options.timeout,
                 gate: Default::default(),
                 trees: Default::default(),
                 container,
                 config: OnceLock::new(),
                 snapshot: OnceLock::new(),
             }),
-            Manner::default(),
+            Manner { timeout: options.timeout, series: None, is_awaited: false },
         );
         Ok((port, async move { port::outcome(opening.await).map(|_| session) }))
     }
@@ -156,7 +155,7 @@ impl Session {
     }
 
     pub(crate) fn call(&self, call: Call) -> Calling {
-        self.port().call(call, self.0.timeout)
+        self.port().call(call, self.1.timeout)
     }
 
     /// Keeps `cut` readable, or else what is staged under the lease, until that is dropped.
@@ -201,6 +200,11 @@ impl Session {
         Self(self.0.clone(), Manner { is_awaited: true, ..self.1.clone() })
     }
 
+    /// The same session, with another [time-out](Options::timeout).
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self(self.0.clone(), Manner { timeout, ..self.1.clone() })
+    }
+
     /// Why the first write through a handle from [`Self::in_order`] was refused.
     pub fn refusal(&self) -> Option<Error> {
         self.1.series.as_ref()?.refusal().cloned()
@@ -214,14 +218,14 @@ impl Session {
     /// Waits until all writes so far are acknowledged or refused. A refusal goes to the write's own caller, and
     /// here only if it is this handle's [`Self::refusal`].
     pub async fn sync(&self) -> Result<()> {
-        self.port().drain(self.0.timeout).await?;
+        self.port().drain(self.1.timeout).await?;
         self.refusal().map_or(Ok(()), Err)
     }
 
     /// Makes later views include the writes that failed for their callers, if those take effect after all.
     pub async fn await_abandoned(&self) -> Result<()> {
         match self.port().inspect(|machine| machine.has_abandoned_writes(Waiter::is_closed)) {
-            true => self.port().drain(self.0.timeout).await,
+            true => self.port().drain(self.1.timeout).await,
             false => Ok(()),
         }
     }
@@ -258,7 +262,7 @@ impl Session {
 
     /// Names all that the session has written and seen.
     pub async fn token(&self) -> Result<Token> {
-        self.name_past(self.0.timeout).await?;
+        self.name_past(self.1.timeout).await?;
         self.shorten_foreign().await?;
         Ok(self.port().inspect(Machine::token))
     }
@@ -282,14 +286,14 @@ impl Session {
     pub async fn carry_on_from(&self, other: &Self) -> Result<()> {
         match Arc::ptr_eq(&self.0, &other.0) {
             true => Ok(()),
-            false => self.wait_for(&other.token().await?, self.0.timeout).await,
+            false => self.wait_for(&other.token().await?, self.1.timeout).await,
         }
     }
 
     /// Likewise, for writes that remove what `other` has copied. Where no cause can say so, that is flushed instead.
     pub async fn rely_on(&self, other: &Self) -> Result<()> {
         if self.zone() != other.zone() && other.has_second_site().await? {
-            other.flush(self.0.timeout).await?;
+            other.flush(self.1.timeout).await?;
         }
         self.carry_on_from(other).await
     }
@@ -313,7 +317,7 @@ impl Session {
     pub async fn depend_on_published(&self) -> Result<()> {
         self.refresh().await?;
         let (waiter, awaited) = oneshot::channel();
-        let timeout = self.0.timeout;
+        let timeout = self.1.timeout;
         let id =
             self.port().act(|machine, now| machine.depend_on_view(now, now.saturating_add(timeout), waiter));
         Calling::new(self.port(), Some(id), awaited).await.map(drop)
@@ -340,11 +344,11 @@ impl Session {
 
     /// Likewise for the writes that are acknowledged. It waits for no others.
     pub async fn publish_acknowledged(&self) -> Result<()> {
-        self.await_arrival(self.0.timeout).await?;
+        self.await_arrival(self.1.timeout).await?;
         if !self.port().inspect(Machine::is_ahead) {
             return Ok(());
         }
-        match self.await_published(Deps::default(), "the session's acknowledged writes", self.0.timeout).await
+        match self.await_published(Deps::default(), "the session's acknowledged writes", self.1.timeout).await
         {
             Err(Error::Timeout(reason)) => Err(Error::Unavailable(reason)),
             result => result,

@@ -17,8 +17,8 @@ impl Session {
     /// Makes later views have all that [`Self::site_token`] would name, but for writes that wait for
     /// another site's data.
     pub async fn await_site(&self) -> Result<()> {
-        self.port().drain(self.0.timeout).await?;
-        self.port().call(Call::GatherUnheld, self.0.timeout).await.map(drop)
+        self.port().drain(self.1.timeout).await?;
+        self.port().call(Call::GatherUnheld, self.1.timeout).await.map(drop)
     }
 
     /// Like [`Self::token`], but it also names all writes to the container that this site has acknowledged

@@ -62,6 +62,6 @@ impl Session {
         };
         let read = read(since.map(|it| it.bookmark.cut().clone()), wait);
         let call = read_call(at, read, pinned, since.and_then(|it| it.early.clone()));
-        self.port().call(call, self.0.timeout.saturating_add(wait))
+        self.port().call(call, self.1.timeout.saturating_add(wait))
     }
 }

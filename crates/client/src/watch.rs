@@ -91,7 +91,7 @@ impl Watch {
         }
         if !view.ahead.is_empty() {
             let deps = Deps { positions: view.ahead.clone(), whole: Some(view.cut.clone()) };
-            self.session.await_published(deps, "the cut", self.session.0.timeout).await?;
+            self.session.await_published(deps, "the cut", self.session.1.timeout).await?;
             self.read_all(Some(&start), &view, |shown, it| _ = shown.beyond_cut.insert(it.path)).await?;
         }
         self.unread = None;

@@ -362,7 +362,7 @@ impl Session {
                 room.await;
             }
         }
-        Ok(self.0.gate.pass(draft, |draft| self.stamp([draft], self.0.timeout)).await)
+        Ok(self.0.gate.pass(draft, |draft| self.stamp([draft], self.1.timeout)).await)
     }
 
     /// Makes a write that starts now sort after all that was published a second ago.
@@ -462,7 +462,7 @@ impl Session {
     /// More writes may reach a late file that sort before any delete, and nobody has seen those yet.
     async fn start_deleting_late(&self, path: Path) -> Result<Pending> {
         if self.port().inspect(|machine| machine.paths_under_way().any(|other| *other == path)) {
-            self.port().drain(self.0.timeout).await?;
+            self.port().drain(self.1.timeout).await?;
         }
         match self.latest().removal_of(&path).await? {
             Some(removal) => removal.start(self).await,

@@ -71,7 +71,7 @@ impl Session {
         let zones = topology.site_named(&config.site).into_iter().flat_map(|site| topology.zones_at(site.id));
         let zones = Vec::from_iter(zones.map(|(zone, _)| zone));
         try_join_all(
-            zones.into_iter().map(|zone| Self::connect_in(config, zone, ANY_CONTAINER, self.0.timeout)),
+            zones.into_iter().map(|zone| Self::connect_in(config, zone, ANY_CONTAINER, self.1.timeout)),
         )
         .await
     }
@@ -125,7 +125,7 @@ impl Session {
         for (zone, position) in
             Vec::from_iter(token.positions().filter(|it| it.0 != own && it.0 != ZoneId::EMPTY))
         {
-            if let Some(session) = self.visit(zone, ANY_CONTAINER, self.0.timeout).await? {
+            if let Some(session) = self.visit(zone, ANY_CONTAINER, self.1.timeout).await? {
                 wait(session, position).await?;
             }
             self.port().step(|machine, _| machine.pass_on(zone, position, &[]));
@@ -139,12 +139,12 @@ impl Session {
         for zone in BTreeSet::from_iter(foreign.iter().map(|it| it.0)) {
             let positions = Vec::from_iter(foreign.iter().filter(|it| it.0 == zone).map(|it| it.1));
             if positions.len() > MOST_FOREIGN
-                && let Some(session) = self.visit(zone, ANY_CONTAINER, self.0.timeout).await?
+                && let Some(session) = self.visit(zone, ANY_CONTAINER, self.1.timeout).await?
             {
                 for &position in &positions {
-                    session.await_position(position, self.0.timeout).await?;
+                    session.await_position(position, self.1.timeout).await?;
                 }
-                session.name_past(self.0.timeout).await?;
+                session.name_past(self.1.timeout).await?;
                 if let Some(all) = session.port().inspect(Machine::token).position {
                     self.port().step(|machine, _| machine.pass_on(zone, all, &positions));
                 }

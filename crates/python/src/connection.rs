@@ -248,6 +248,10 @@ impl Connection {
         })
     }
 
+    fn with_timeout(&self, py: Python<'_>, timeout: f64) -> PyResult<Self> {
+        Ok(Self(Owned::new(self.0.get(py)?.with_timeout(duration(timeout)))))
+    }
+
     fn carry_on_from(&self, py: Python<'_>, other: &Self) -> PyResult<()> {
         block(py, self.0.get(py)?.carry_on_from(other.0.get(py)?))
     }

@@ -8,6 +8,8 @@ The case failed in 2 of 2 runs, in 0 of 2 with the input read before the output 
 
 **Cause.** Sessions with different time-outs pass their causes on only in `Sessions.on`. An output calls that when it is opened, and not when it is saved. By reading, a file in mode `"a"` does the same.
 
-**Fix.** Open. Not tried. Use one time-out in a process.
+**Fix.** The time-out belongs to a handle of the session, so a process has one session for each container.
+
+**Cost.** None.
 
 **Test.** The case of this name.

@@ -6,8 +6,8 @@
 
 **Cause.** Each token and each time-out had a session of its own.
 
-**Fix.** `after` is a wait in the shared session. Sessions with different time-outs pass their causes on. [Every read is a cause](../../reads-as-causes.md).
+**Fix.** `after` is a wait in the shared session. All time-outs share that session. [Every read is a cause](../../reads-as-causes.md).
 
-**Cost.** A write and a publication at each change between two time-outs.
+**Cost.** None.
 
 **Test.** The case of this name.

@@ -6,6 +6,7 @@ import weakref
 from collections.abc import Callable, Iterator
 
 from .. import _args
+from .._link import LinkWithTimeout
 from .._reading import View
 from .._session import Session, load_config
 from .._streams import Writer
@@ -22,6 +23,13 @@ class SharedSession(Session):
 
     def flush(self, timeout: float | None = 30.0) -> None:
         self.flush_site(timeout)
+
+    def _with_timeout(self, timeout: float) -> "SharedSession":
+        if (timeout := _args.seconds(timeout)) == self._link._opening[2]:
+            return self
+        twin = object.__new__(SharedSession)
+        vars(twin).update(vars(self), _link=LinkWithTimeout(self._link, timeout))
+        return twin
 
     def _is_current(self) -> bool:
         """False once it is closed, or its snapshot has lost its name.
@@ -87,10 +95,9 @@ def above_all(path: str) -> Iterator[str]:
         yield path
 
 
-_Key = tuple[str | None, str | None, float, str]
+_Key = tuple[str | None, str | None, str]
 # fsspec makes a file system for each thread. They share sessions, so that a process reads its own writes.
 _shared: "weakref.WeakValueDictionary[_Key, SharedSession]" = weakref.WeakValueDictionary()
-_timeouts: set[float] = set()
 
 
 class DefaultConfig:
@@ -109,27 +116,24 @@ class Sessions:
         named = self._default_config if config is None else config
         self._config = None if named is None else os.path.abspath(named)
         self._after, self._timeout = after, timeout
-        _timeouts.add(timeout)
-        self._held: dict[str, SharedSession] = {}
+        self._held: dict[str, tuple[SharedSession, SharedSession]] = {}
+        """Each shared session, and the same with this time-out."""
 
     def on(self, container: str) -> SharedSession:
         # A snapshot may exist only once the token's writes do, and its session never moves on.
-        key = (self._config, self._after if "@" in container else None, self._timeout, container)
+        key = (self._config, self._after if "@" in container else None, container)
         session = _shared.get(key)
         if session is None or not session._is_current():
             opened = self._connect(container)
             if session is not None:
                 _shared[key] = opened
             session = _shared.setdefault(key, opened)
-        if "@" not in container:
-            if self._after and self._held.get(container) is not session:
-                session.wait_for(self._after, self._timeout)
-            # A session has one time-out. Those that differ only in that pass their causes on.
-            for timeout in _timeouts - {self._timeout}:
-                if (other := _shared.get((self._config, None, timeout, container))) and not other.closed:
-                    session._link.connection().carry_on_from(other._link.connection())
-        self._held[container] = session
-        return session
+        if not (held := self._held.get(container)) or held[0] is not session:
+            held = session, session._with_timeout(self._timeout)
+            if self._after is not None and "@" not in container:
+                held[1].wait_for(self._after, self._timeout)
+            self._held[container] = held
+        return held[1]
 
     def _connect(self, container: str) -> SharedSession:
         load = functools.partial(load_config, self._config)

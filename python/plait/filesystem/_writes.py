@@ -95,8 +95,15 @@ class Writes(Reads):
         files = path if isinstance(path, dict) else {path: value}
         for content in files.values():
             _args.check_data(content)
+        if len(files) == 1:
+            return self._pipe_all(files, mode, options)
+        with self._as_one_call() as fs:
+            fs._pipe_all(files, mode, options)
+
+    def _pipe_all(self, files: dict[str, Data], mode: str, options: dict[str, Any]) -> None:
         if self._intrans or mode != "overwrite" or options.get("compression"):
             for name, content in files.items():
+                self._turn_to(self._sessions.on(self._split(name)[0]))
                 with self.open(name, _open_mode(mode), is_copy=True, **options) as file:
                     file.write(content)
             return
@@ -106,6 +113,7 @@ class Writes(Reads):
             for name, place in zip(group, session._places(group.values(), "file"), strict=True)
         }
         for session, names in itertools.groupby(files, lambda name: placed[name][0]):
+            self._turn_to(session)
             for batch in _batches((placed[name][1].path, _args.data(files[name])) for name in names):
                 entries = [(_args.path(path), _args.attrs("file"), content) for path, content in batch]
                 if len(batch) == 1 or not session._link.connection().save_many(entries):

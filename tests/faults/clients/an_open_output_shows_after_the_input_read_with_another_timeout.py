@@ -1,4 +1,3 @@
-# xfail
 """A step opens its output through fsspec with `timeout=60` and `flush=True`. It then reads its input from the same container with
 no options, and writes and closes the output. The flush must cover the input. The first site is lost just after the flush.
 In the control the step reads the input before it opens the output."""

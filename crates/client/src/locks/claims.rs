@@ -228,7 +228,7 @@ impl Session {
             return Ok(());
         }
         let _alone = self
-            .acquire(Wants([((path.clone(), LockKind::Name), Span::RESERVATION)].into()), self.0.timeout)
+            .acquire(Wants([((path.clone(), LockKind::Name), Span::RESERVATION)].into()), self.1.timeout)
             .await?;
         let read = Read::Stat(vec![path.clone()]);
         let Value::Stats(found) = self.call(Call::Read { at: At::Latest, read }).await?.value else {
@@ -307,19 +307,19 @@ impl Session {
     /// nodes that answer know, so it is for removing and moving and not for creating.
     pub async fn reserve(&self, path: &Path) -> Result<Claim> {
         let wants = Wants::default().name(path, Span::RESERVATION);
-        Ok(self.acquire(wants, self.0.timeout).await?.for_writes_to(self, path))
+        Ok(self.acquire(wants, self.1.timeout).await?.for_writes_to(self, path))
     }
 
     /// Like [`Self::reserve`], and no other claim changes a name below `dir` meanwhile. [`Self::await_site`] shows what
     /// earlier ones did.
     pub async fn reserve_dir(&self, dir: &Path) -> Result<Claim> {
         let wants = Wants::default().name(dir, Span::RESERVATION).tree(dir);
-        Ok(self.acquire(wants, self.0.timeout).await?.for_writes_to(self, dir))
+        Ok(self.acquire(wants, self.1.timeout).await?.for_writes_to(self, dir))
     }
 
     /// Keeps the directories above `path` where they are, for a write that need not be alone at that name.
     pub async fn hold_dirs_above(&self, path: &Path) -> Result<Claim> {
-        self.acquire(Wants::default().above(path), self.0.timeout).await
+        self.acquire(Wants::default().above(path), self.1.timeout).await
     }
 
     /// Like [`Self::put_with`], but of all sessions of the site that create a path at once, only one succeeds.

@@ -67,7 +67,7 @@ impl Session {
     /// Likewise, for a caller that looks by itself. [`Claim::is_news`] tells whether a look beside this was late enough.
     pub async fn claim_without_look(&self, names: &[(Path, Hold)]) -> Result<Claim> {
         self.check_writable()?;
-        let claim = self.acquire(wants_of(names), self.0.timeout).await?;
+        let claim = self.acquire(wants_of(names), self.1.timeout).await?;
         Ok(names.iter().fold(claim, |claim, (name, _)| claim.for_writes_to(self, name)))
     }
 
@@ -85,7 +85,7 @@ impl Session {
             }
         };
         let moves = self.0.trees.moves();
-        let (claim, (found, views)) = self.acquire_beside(wants, self.0.timeout, beside).await?;
+        let (claim, (found, views)) = self.acquire_beside(wants, self.1.timeout, beside).await?;
         let is_one_view =
             views.len() == 1 || (!self.is_early() && views.is_sorted_by(|one, next| one == next));
         let is_covered = views.first().is_some_and(|(mark, _)| claim.is_covered_by(mark.as_slice()));

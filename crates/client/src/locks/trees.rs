@@ -196,7 +196,7 @@ impl Share {
             return unlocking.boxed();
         }
         let confirming = async move {
-            session.port().drain(session.0.timeout).await?;
+            session.port().drain(session.1.timeout).await?;
             let is_young = session.port().now() < young_until;
             if is_young { session.check_lock(key) } else { session.confirm_lock(key).await }
         };

@@ -135,7 +135,7 @@ impl Session {
         for container in self.containers_in_its_zone(false).await? {
             let container = container.to_string();
             if placed.iter().any(|it| it.containers.contains(&container))
-                && let Some(session) = self.visit(ZoneId::DEFAULT, &container, self.0.timeout).await?
+                && let Some(session) = self.visit(ZoneId::DEFAULT, &container, self.1.timeout).await?
                 && session.latest().list("", false)?.next().await?.is_some()
             {
                 found.push(container);

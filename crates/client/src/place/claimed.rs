@@ -36,7 +36,7 @@ impl Session {
         // Only a look tells what to claim. The first guess is that there is no link, and that the directories exist.
         let (mut paths, mut dirs) =
             (Vec::from_iter(names.iter().map(|name| name.path.clone())), BTreeSet::new());
-        let deadline = self.port().now().saturating_add(self.0.timeout);
+        let deadline = self.port().now().saturating_add(self.1.timeout);
         while self.port().now() < deadline {
             let mut holds: BTreeMap<_, _> =
                 paths.iter().cloned().zip(wanted.iter().map(|&(.., hold)| hold)).collect();

@@ -108,7 +108,7 @@ impl Rename {
     async fn acquire(&mut self) -> Result<()> {
         let Self { session, from, to, rules, .. } = &*self;
         // Two directories that went to one name would mix.
-        let (timeout, is_patient) = (session.0.timeout, rules.is_patient || rules.is_dir);
+        let (timeout, is_patient) = (session.1.timeout, rules.is_patient || rules.is_dir);
         let target = match rules.is_exclusive {
             true => Span::whole(true),
             false if is_patient => Span::RESERVATION,
@@ -285,7 +285,7 @@ impl Rename {
 
     /// Commits it, for a caller that has nothing to check.
     pub(crate) async fn complete(&mut self, mut last: Renamed, may_repeat: bool) -> Result<()> {
-        let deadline = self.session.port().now().saturating_add(self.session.0.timeout);
+        let deadline = self.session.port().now().saturating_add(self.session.1.timeout);
         while let Renamed::Interrupted = last {
             if self.session.port().now() >= deadline {
                 return Err(self.in_doubt());

@@ -97,6 +97,6 @@ impl Session {
             Edit { path: to.clone(), change: Change::Put { attrs, pieces: Vec::new() } },
             Edit { path: stat.path, change: Change::DepartedWith { departure, moved_data } },
         ];
-        self.queue_whole(vec![Draft { edits, ..Draft::default() }], self.0.timeout).await
+        self.queue_whole(vec![Draft { edits, ..Draft::default() }], self.1.timeout).await
     }
 }

@@ -45,6 +45,6 @@ impl Upload {
             lease: whole.lease.clone(),
             ..Draft::default()
         });
-        session.queue_whole(drafts.collect(), session.0.timeout).await
+        session.queue_whole(drafts.collect(), session.1.timeout).await
     }
 }

@@ -37,7 +37,7 @@ impl Session {
     pub async fn meet_renames(&self, path: &Path) -> Result<bool> {
         // A directory's renamer finds all that was acknowledged before it had its claim.
         let above = async {
-            self.port().drain(self.0.timeout).await?;
+            self.port().drain(self.1.timeout).await?;
             self.outwait_moves_above(path).await
         };
         futures::try_join!(self.outwait_moves(path, true), above).map(|(own, above)| own || above)
