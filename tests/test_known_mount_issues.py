@@ -1,53 +1,15 @@
 """Open bugs of programs in a mount, in the form of those in test_known_issues.py."""
 
 import contextlib
-import select
 import sqlite3
 import subprocess
 import sys
 
-import lmdb
 from harness import PATIENCE, eventually
 from mounts import mounted, mounted_device
 from test_known_issues import PROMISE, catch_up, own_cluster, partitioned, pytestmark, token  # noqa: F401
 
 # ruff: noqa: F811
-
-
-def test_lmdb_in_two_mounts_keeps_every_record(mount):
-    """The second writer must wait for the first one's transaction."""
-    program = """if True:
-        import lmdb, sys
-        database = lmdb.open(sys.argv[1])
-        print(flush=True)
-        input()
-        with database.begin(write=True) as transaction:
-            transaction.put(sys.argv[1].encode(), b"")
-            print(flush=True)
-            input()"""
-
-    def go_on(writer):
-        writer.stdin.write(b"\n")
-        writer.stdout.readline()
-
-    paths, writers = [str(mount() / "db") for _ in range(2)], []
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
-    with contextlib.ExitStack() as stack:
-        for path in paths:
-            writers.append(
-                stack.enter_context(subprocess.Popen([sys.executable, "-c", program, path], **pipes))
-            )
-            stack.callback(writers[-1].kill)
-            assert writers[-1].stdout.readline()
-        go_on(writers[0])
-        writers[1].stdin.write(b"\n")
-        has_begun, _, _ = select.select([writers[1].stdout], [], [], PATIENCE)
-        assert not has_begun, PROMISE
-        for writer in writers:
-            go_on(writer)
-            assert writer.wait(PATIENCE) == 0
-    with lmdb.open(paths[0]) as database:
-        assert database.stat()["entries"] == 2, PROMISE
 
 
 def test_sqlite_at_two_sites_keeps_every_row(own_cluster, container, tmp_path):

@@ -182,6 +182,11 @@ impl Session {
         self.port().inspect(Machine::horizon)
     }
 
+    /// Whether its credentials allow no write to the container.
+    pub fn is_reader(&self) -> bool {
+        self.port().inspect(Machine::is_reader)
+    }
+
     /// For a caller that follows the outcome of every write, as a file system does: a full site no
     /// longer ends the session. A write that fails with [`Error::NoSpace`] may then be partly stored.
     pub fn outlast_refusals(&self) {

@@ -1,16 +1,18 @@
-# LMDB is not safe in two mounts
+# LMDB, and SQLite in WAL mode, are damaged in two mounts
 
-**No fix is known.**
+**Found by** an independent test of the mount.
 
-**How it shows.** Two writers of one database in two mounts hang, crash or damage it. One mount is safe.
+**How it showed.** Writers in two mounts of one site were inside a transaction at once, with no error.
 
-**Cause.** LMDB keeps its mutex in a shared mapping of `lock.mdb`. It takes that with an atomic instruction on a page, which no kernel tells a file system of, and two mounts have a page each.
+**Cause.** Both keep their state in a shared mapping. No kernel tells a file system of an atomic instruction on a page, and two mounts have a page each.
 
-| Attempt at a fix or a refusal, by reasoning | Why it fails |
+**Fix.** Two mounts still cannot share such a database, so the second is refused. Both programs hold a shared lock on one byte of that file while they use it: LMDB on byte 0, and SQLite on byte 128 of `*-shm`. After granting such a lock, the mount asks whether another mount has it too. If so, and for byte 0 if the file starts with LMDB's magic number, it gives the lock back and fails with `EBUSY`.
+
+| Turned down | Why |
 | --- | --- |
-| Give a page to one mount at a time | A waiter sleeps on a futex of its own kernel, which the other mount's unlock never wakes. |
-| Refuse a second mount's writable mapping | FUSE sends nothing at `mmap`. The first request is a read of pages, whose error is `SIGBUS`. It would also stop programs that fill one array from several machines. |
-| Make a shared `fcntl` lock exclusive among mounts once its holder has changed the file through a mapping | LMDB's second opener would wait for the first to close. But so would the readers of any program that writes through a mapping and then downgrades its lock. And two openers that both waited get the shared lock before either has changed a page. |
-| Refuse by the name `lock.mdb` | The name is the program's choice with `MDB_NOSUBDIR`, and SQLite's WAL mode and others have the same need. |
+| Refuse a second writable mapping | FUSE sends nothing at `mmap`, and programs fill one array from several machines. |
+| Refuse the `open` by name | LMDB's name is the program's choice, and SQLite would open the file again for reading. |
 
-**Test.** The test of this name in `tests/test_known_mount_issues.py`, expected to fail: both writers are inside a transaction at once. The manual says to use such a database from one mount.
+**Cost.** Readers of one LMDB in several mounts must open it without its lock. Such a lock takes another round trip.
+
+**Test.** `tests/test_mount_databases.py`.

@@ -1,4 +1,3 @@
-# xfail
 """A mount whose credentials may only read must refuse an append when the file is opened, where a shell sees it.
 
 The control also gives `--read-only`.

@@ -52,6 +52,8 @@ pub struct Inode {
     pub is_uneven: bool,
     /// The site had other names of its file, when this mount was last about to remove one.
     pub lives_on: bool,
+    /// Where its file was, when this mount renamed another onto it. A site that had not seen that may have moved it away.
+    pub replaced: Option<Target>,
     /// When this mount last linked it.
     pub linked_at: Option<Time>,
     /// How many of its names this mount has removed since there were too many to list.
@@ -83,6 +85,7 @@ impl Inode {
             has_had_linked_names: false,
             is_uneven: false,
             lives_on: false,
+            replaced: None,
             linked_at: None,
             unlinked: 0,
             taken: Vec::new(),

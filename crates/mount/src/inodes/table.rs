@@ -315,6 +315,9 @@ impl Inodes {
 
     /// `key` is the rename's, with which the files begin anew.
     pub fn rename(&mut self, from: &Path, to: &Path, key: OrderKey) {
+        if let Some(old) = self.at(to).and_then(|ino| self.by_number.get_mut(&ino)) {
+            old.replaced = (old.links() == 1).then(|| old.target());
+        }
         self.unlink(to);
         // The rename has found nothing below its target, so someone else has taken these away.
         for (path, ino) in self.files_from(to) {

@@ -4,6 +4,7 @@ mod closing;
 mod held;
 mod keys;
 mod losses;
+mod shared_memory;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -249,7 +250,14 @@ impl Volume {
         };
         match result {
             Ok(()) if lowers => self.give_up(target, |_| ()).await,
-            Ok(()) | Err(Errno::EAGAIN | Errno::EDEADLK) => result,
+            Ok(()) => {
+                let refusing = tokio::time::timeout(timeout, self.refuse_second_mapping(target, want));
+                let Err(errno) = refusing.await.unwrap_or(Err(Errno::ENOLCK)) else { return Ok(()) };
+                let unlocking = self.unlock(target, move |other| other.id == owner.id, want);
+                _ = tokio::time::timeout(timeout, unlocking).await;
+                Err(errno)
+            }
+            Err(Errno::EAGAIN | Errno::EDEADLK) => result,
             // The site may have granted it at the last moment.
             Err(_) => {
                 drop(self.give_up(target, |_| ()));

@@ -138,6 +138,7 @@ impl Volume {
 
     /// In a private mount its user owns every file, so only the owner's bits count.
     fn permit(&self, stat: &Stat, access: AccessFlags) -> Result<()> {
+        ensure(!(access.contains(AccessFlags::W_OK) && self.session.is_reader()), Errno::EACCES)?;
         let granted = AccessFlags::from_bits_truncate((stat.mode >> 6).into());
         ensure(!self.checks_modes || granted.contains(access), Errno::EACCES)
     }

@@ -180,6 +180,11 @@ impl<W> Session<W> {
         self.past.early.is_some()
     }
 
+    /// Whether its credentials allow no write.
+    pub fn is_reader(&self) -> bool {
+        self.is_reader
+    }
+
     pub fn horizon(&self) -> Horizon {
         self.past.horizon()
     }

@@ -21,7 +21,7 @@ impl Volume {
     }
 
     /// Like [`Self::version`], for a caller that does not hold the paths.
-    pub(super) async fn version_now(&self, ino: u64) -> Result<Arc<Version>> {
+    pub(in crate::volume) async fn version_now(&self, ino: u64) -> Result<Arc<Version>> {
         let _pin = self.pin(ino).await;
         self.version(ino).await
     }

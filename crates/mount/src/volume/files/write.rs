@@ -46,6 +46,7 @@ impl OpenFile {
             volume.confirm(self.ino).await?;
         }
         let _pin = volume.pin(self.ino).await;
+        self.save_if_replaced(&edits).await?;
         let state = &mut *volume.state.lock();
         for edit in edits {
             let places = matches!(edit, Edit::WriteAt(..) | Edit::Patch(..));
@@ -76,6 +77,17 @@ impl OpenFile {
         let inode = state.inodes.get(self.ino)?;
         if inode.writes.begin_check() {
             tokio::spawn(volume.clone().check(self.ino));
+        }
+        Ok(())
+    }
+
+    /// Appends to a [replaced](Inode::replaced) file go to the site too, where they are void or end in a late file.
+    async fn save_if_replaced(&self, edits: &[Edit]) -> Result<()> {
+        let volume = &self.volume;
+        let Some(target) = volume.state.lock().inodes.get(self.ino)?.replaced.clone() else { return Ok(()) };
+        for edit in edits.iter().filter(|edit| matches!(edit, Edit::Append(_))) {
+            let saved = volume.commit_at(&mut volume.state.lock(), &target, edit.clone());
+            saved.await?;
         }
         Ok(())
     }

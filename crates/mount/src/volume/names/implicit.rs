@@ -21,6 +21,11 @@ use crate::volume::Volume;
 const RENEWALS_REMEMBERED: u32 = 4;
 
 impl Volume {
+    /// Whether the site still knows of all renames and removals since then.
+    pub(in crate::volume) fn is_remembered(&self, since: Instant) -> bool {
+        since.elapsed() < self.session.lease_renewal() * RENEWALS_REMEMBERED
+    }
+
     /// Whether it is certain that neither `dir` nor a directory above it has been renamed or removed since `anchor`.
     pub(super) async fn has_stayed_in_place(&self, dir: &Path, anchor: &Anchor) -> Result<bool> {
         // A removal that arrives late can be older than the anchor, but not older than what it removed.
@@ -29,8 +34,7 @@ impl Volume {
         let above = ancestors(dir.as_bytes()).filter_map(|dir| Path::file(dir).ok());
         let fate = async |dir: Path| self.session.fate_of_dir(&dir, since).await.map_err(errno);
         let fates = try_join_all(above.chain([dir.clone()]).map(fate).collect::<Vec<_>>()).await?;
-        let is_remembered = anchor.seen.elapsed() < self.session.lease_renewal() * RENEWALS_REMEMBERED;
-        Ok(is_remembered && fates.iter().all(|&fate| fate == Fate::Stays))
+        Ok(self.is_remembered(anchor.seen) && fates.iter().all(|&fate| fate == Fate::Stays))
     }
 
     /// The directory that `ino` still is, though the site shows nothing at its path.

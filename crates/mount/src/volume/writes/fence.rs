@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
+use std::time::Instant;
 
 use fuser::Errno;
 use plait_client::{Error, Path};
@@ -27,6 +28,8 @@ pub struct Loss {
     pub len: usize,
     pub errno: Errno,
     pub is_told: bool,
+    /// When it was lost.
+    pub at: Instant,
 }
 
 #[derive(Default)]
@@ -192,7 +195,7 @@ impl Volume {
         for ((path, loss), found) in losses.iter().zip(found) {
             let is_gone =
                 match loss.born.filter(|&born| found.is_none_or(|now| !now.lineage.admits(born, true))) {
-                    Some(born) => !self.has_moved(path, born).await?,
+                    Some(born) => !self.may_have_moved(path, born, loss).await?,
                     None => false,
                 };
             let holds_refusal =
@@ -214,9 +217,10 @@ impl Volume {
         Ok(lacks_files)
     }
 
-    /// Whether a rename has taken the file that began at `born`, which has lost a write.
-    async fn has_moved(&self, path: &Path, born: OrderKey) -> Result<bool> {
-        if self.session.fate(path, born, Some(born)).await.map_err(errno)? != Fate::Stays {
+    /// Whether a rename may have taken the file that began at `born`. The site forgets that after the retention window.
+    async fn may_have_moved(&self, path: &Path, born: OrderKey, loss: &Loss) -> Result<bool> {
+        let is_unknown = !loss.is_told && !self.is_remembered(loss.at);
+        if is_unknown || self.session.fate(path, born, Some(born)).await.map_err(errno)? != Fate::Stays {
             self.state.lock().writes.fence.moved.insert(path.clone());
         }
         Ok(self.state.lock().writes.fence.moved.contains(path))
@@ -278,7 +282,10 @@ impl OpenFile {
                 return;
             }
             let born = inode.stat.lineage.opening().filter(|&born| Some(born) != UNSTAMPED);
-            fence.raise(&inode.stat.path, Loss { ino, born, len: 0, errno, is_told: false });
+            fence.raise(
+                &inode.stat.path,
+                Loss { ino, born, len: 0, errno, is_told: false, at: Instant::now() },
+            );
             inode.stat.path.clone()
         };
         let cause = format!("{what}: {}", std::io::Error::from_raw_os_error(errno.code()));

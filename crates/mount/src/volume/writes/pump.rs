@@ -302,7 +302,10 @@ impl Volume {
             let fence = &mut self.state.lock().writes.fence;
             for (path, born) in sent.target.names() {
                 let born = born.filter(|_| born != UNSTAMPED);
-                fence.raise(path, Loss { ino, born, len: sent.len, errno, is_told: false });
+                fence.raise(
+                    path,
+                    Loss { ino, born, len: sent.len, errno, is_told: false, at: Instant::now() },
+                );
             }
         }
         self.report(&sent.target.path, std::mem::take(&mut sent.witness), cause, errno);
