@@ -1,6 +1,7 @@
 """A database that keeps its state in shared memory works in one mount at a time, and a second is refused."""
 
 import contextlib
+import os
 import subprocess
 import sys
 
@@ -24,6 +25,8 @@ def add(key):
     return database.execute("select count(*) from keys").fetchone()[0]
 """
 SERVE = """
+import signal
+signal.alarm(120)  # A database that two mounts share can hang.
 for line in sys.stdin:
     print(add(line), flush=True)
 database.close()
@@ -35,7 +38,8 @@ def user(program, top):
     """A function that adds a key, and gives the number of keys or the program's last words."""
 
     def add(key):
-        print(key, file=process.stdin, flush=True)
+        with contextlib.suppress(BrokenPipeError):
+            os.write(process.stdin.fileno(), f"{key}\n".encode())
         return int(line) if (line := process.stdout.readline()) else process.stderr.readlines()[-1]
 
     pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
