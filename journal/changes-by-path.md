@@ -30,6 +30,11 @@ Linux repeats a call only once after `ESTALE`. So a change that finds another fi
 
 The test first took `link` for one step, and failed on `link("c", "c")` beside a rename of `c` in the same mount. Linux finds the source before it locks anything, so the model now has two steps.
 
+## What the test found with nodes paused and killed
+
+A synced append was missing after another mount's truncation just before it. By reading, a voter that has missed a release makes the next holder stamp its writes up to 0.1 s ahead, and an appender reads nothing first.
+So a claimed change now waits until the site's clock has reached its stamp. The test also met an `EBUSY` for an open file that had only had one of the link's names before. Such a file no longer counts.
+
 ## Cost
 
 Links to one file take turns. A mount that dies in a `chmod` or an `O_TRUNC` holds that name, and renames of the directories above, for 10 s. An unlock that follows unsynced writes takes the round trips of an `fsync`.

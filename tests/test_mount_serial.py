@@ -114,8 +114,8 @@ def replay(top, steps):
         for number, call, outcome in steps:
             if call[0] == "open":
                 programs[number].close()
-                if outcome == "EBUSY":  # A mount that shows a file as two inodes may refuse, with no effect.
-                    continue
+            if outcome == "EBUSY":  # A mount that shows a file as two inodes may refuse, with no effect.
+                continue
             if programs[number].call(*call) != outcome:
                 return None, None
         files = [top / name for name in state_of(top)] + [it.file for it in programs if it.file is not None]

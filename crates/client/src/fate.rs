@@ -79,6 +79,12 @@ impl Session {
         Ok(self.port().inspect(|machine| machine.site_time(now)))
     }
 
+    /// How far the session's last write may be stamped ahead of the site's clock.
+    pub fn lead(&self) -> std::time::Duration {
+        let now = self.port().now();
+        self.port().inspect(|machine| machine.lead(now))
+    }
+
     /// How long the file is after its operations up to `key`, with those that have arrived late.
     pub async fn size_after(&self, path: &Path, key: OrderKey) -> Result<u64> {
         let read = Read::SizeAfter { path: path.clone(), key };

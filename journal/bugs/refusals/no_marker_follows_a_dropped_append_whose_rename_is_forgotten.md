@@ -2,7 +2,7 @@
 
 **Found by** a reading of the earlier fix.
 
-**How it showed.** An append passed a quota, another session renamed the log, and `touch done` succeeded after the retention window.
+**How it showed.** Only by reading: an append passes a quota, another session renames the log, and the next change comes after the retention window.
 
 **Cause.** The mount took a missing file for removed unless the site knew of a rename.
 
@@ -10,4 +10,4 @@
 
 **Cost.** A mount's next change fails once, also if the file was really removed.
 
-**Test.** `tests/faults/refusals/no_marker_follows_a_dropped_append_whose_rename_is_forgotten.py`.
+**Test.** None. With a window of 2 s, 0.12.0 still refused the marker after 45 s and after 80 s, so the fault was not reproduced.

@@ -26,6 +26,11 @@ impl<W> Session<W> {
         later(self.clock.0, now.saturating_sub(self.clock.1)).max(self.past.time())
     }
 
+    /// How far the highest time that the session has seen or used is ahead of the site's clock.
+    pub fn lead(&self, now: Now) -> Duration {
+        Duration::from_nanos(self.site_time(now) - later(self.clock.0, now.saturating_sub(self.clock.1)))
+    }
+
     /// A number that neither this session nor, in all likelihood, another has had.
     pub fn unique_number(&mut self) -> u64 {
         self.id ^ self.past.stamp(0, self.id)

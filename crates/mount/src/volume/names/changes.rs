@@ -1,8 +1,9 @@
 //! A change of a file by its path claims that name, and the file's links if it has others. Only then does it look at the
 //! file. So no rename, link or removal at the site comes between the look and the write.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use futures::future::{join_all, try_join_all};
@@ -11,6 +12,10 @@ use plait_client::{Claim, Error, Hold, Path};
 use super::claims::UNUSED;
 use crate::errors::{Result, ensure, errno, warn};
 use crate::volume::Volume;
+
+/// The leads over the site's clock that a change waits out. Its release takes longer than a shorter one, and only a wrong
+/// clock gives a longer.
+const LEADS: Range<Duration> = Duration::from_micros(500)..Duration::from_millis(500);
 
 /// It is empty for a file that needs none.
 #[derive(Default)]
@@ -84,6 +89,11 @@ impl Volume {
         }
         let last = self.state.lock().writes.last();
         self.stamped(last).await;
+        // A grant can put the stamp ahead, and another mount's next append would then sort before a truncation.
+        let lead = self.session.lead();
+        if LEADS.contains(&lead) {
+            tokio::time::sleep(lead).await;
+        }
         match join_all(claims.into_iter().map(Claim::release)).await.into_iter().collect() {
             Err(Error::LockLost) => self.check_names_stayed(ino).await,
             released => released.map_err(errno),

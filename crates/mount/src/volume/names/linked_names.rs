@@ -232,7 +232,10 @@ impl Volume {
             // Another call may have gathered the names first.
             ensure(inodes.get(ino)?.is_named(), Errno::ESTALE)?;
             // Programs that have the file open must see the change, so theirs is the inode that stays.
-            let mut open: Vec<_> = names.iter().filter_map(|name| inodes.at(&name.path)).collect();
+            let is_known =
+                |name: &&Stat| inodes.stat_at(&name.path).is_some_and(|known| is_still_linked(known, name));
+            let mut open: Vec<_> =
+                names.iter().filter(is_known).filter_map(|name| inodes.at(&name.path)).collect();
             open.retain(|&ino| inodes.get(ino).is_ok_and(|inode| inode.open.handles() > 0));
             let stays = open.first().copied().unwrap_or(ino);
             if open.iter().any(|&other| other != stays) {
