@@ -154,6 +154,9 @@ pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -
         changes.push((dir, Change::SetDir { mode, mtime: None, meta: Default::default() }));
     }
     changes.extend(extras.into_iter().chain(gone).map(|path| (path, Change::Delete)));
+    if let Source::Remote(view, _) = source {
+        session.carry_on_from(view.session()).await?;
+    }
     for changes in changes.chunks(limits::PAGE) {
         let mut queued = Vec::new();
         for (path, change) in changes {

@@ -169,6 +169,8 @@ impl Restoring<'_> {
 
     /// Holds their paths, and keeps files and links from the names above. Later looks also have the plain writes that have returned.
     async fn claim(&self, files: &[Stat]) -> Result<(Claim, SemaphorePermit<'_>)> {
+        // What is written under it follows all that has been read of the past.
+        self.session.carry_on_from(self.past.session()).await?;
         let mut holds = BTreeMap::new();
         for Stat { path, .. } in files {
             for dir in ancestors(path.as_bytes()).filter_map(|dir| Path::file(dir).ok()) {

@@ -8,6 +8,8 @@ The case failed in 3 of 3 runs, and in 0 of 2 with `--after` and the writer's to
 
 **Cause.** `copy_between` first calls `carry_on_from` after `Merge::new`, which has made the deletes by then.
 
-**Fix.** Open. Not tried. Pass the token of the source's writer with `--after`.
+**Fix.** `delete_remote` takes over the source's causes once it has read the source, and before its first change.
+
+**Cost.** A mirror's deletes show after the source's.
 
 **Test.** The case of this name.

@@ -8,6 +8,8 @@ The case failed in 2 of 2 runs, and in 0 of 1 with `plait cp --at`.
 
 **Cause.** `plait_transfer::restore` reads in a session on the past and writes in the live one, and never calls `carry_on_from`. The live session has seen only the put that replaced the manifest.
 
-**Fix.** Open. Not tried. Use `plait cp --at`, or run `plait flush` before the restore.
+**Fix.** Before each claim, the live session takes over the causes of the one on the past.
+
+**Cost.** A restored file shows elsewhere only after its old version's causes.
 
 **Test.** The case of this name.

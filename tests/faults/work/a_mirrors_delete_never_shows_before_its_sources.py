@@ -1,4 +1,3 @@
-# xfail
 """What `plait cp -r --delete` removes must not go at another site before the source has lost it.
 
 One session at Arden writes a large file and deletes the file that this replaces, behind a slow link. The folder is then mirrored

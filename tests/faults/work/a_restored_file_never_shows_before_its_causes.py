@@ -1,4 +1,3 @@
-# xfail
 """A restored file must not show at another site before what its old version followed.
 
 Arden writes a large file and then its manifest, in one session, behind a slow link. Another job replaces the manifest by
