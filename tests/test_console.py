@@ -156,3 +156,63 @@ def test_it_takes_its_token_and_has_its_users_rights(cluster, arden, container, 
             assert refused[0] == 403 and b"secret" not in refused[2]
         assert fetch(own, method="DELETE")[0] == 405
         assert fetch(f"{url}files/{container}/none")[0] == 404
+
+
+def test_every_file_of_a_deleted_folder_can_be_downloaded(new_cluster, browser):
+    cluster = new_cluster("--sites", "arden", "--history", "1h")
+    arden, names = cluster.connect("arden"), [f"many/{n:03}" for n in range(600)]
+    arden.put_many((name, name.encode()) for name in names)
+    arden.delete("many", recursive=True)
+    arden.publish()
+    deleted = "return [...document.querySelectorAll('td a')]"
+    deleted += ".filter(it => it.closest('tr').cells[3].textContent == 'delete')"
+    with console(cluster.config("arden")) as url:
+        browser.get(f"{url}files/test/many")
+        pages = {}
+        for text in ("Its history", "Earlier changes"):
+            click(browser, text)
+            pages |= dict(browser.execute_script(f"{deleted}.map(it => [it.textContent, it.href])"))
+        assert sorted(pages) == names
+        for name in (names[0], names[-1]):
+            browser.get(pages[name])
+            address = browser.find_element(By.LINK_TEXT, "Download").get_attribute("href")
+            assert fetch(address)[2] == name.encode()
+
+
+def test_the_overview_counts_conflicts_after_a_restart(new_cluster, browser):
+    cluster = new_cluster("--sites", "arden,brisk", "--retention", "10min", "--history", "1h")
+    sessions = [cluster.connect(site) for site in ("arden", "brisk")]
+    sessions[0].put_many((f"earlier/{n}", b"") for n in range(100_000))  # More than one count looks at.
+    cluster.dev("partition", "brisk")
+    for session in sessions:
+        session.put_many((f"jobs/{n}", session.site.encode()) for n in range(6))
+    cluster.dev("heal")
+    eventually(lambda: cluster.status("arden")["conflicts"] == 6)
+    cluster.end_sessions()
+    cluster.dev("down")
+    cluster.dev("up")
+    with console(cluster.config("arden")) as url:
+        browser.get(url)
+
+        def is_counted():
+            said = "".join(texts(browser, "#attention"))
+            assert "Nothing." not in said
+            return "in test: 6" in said
+
+        eventually(is_counted)
+
+
+def test_the_overview_has_placed_containers(new_cluster, browser):
+    cluster = new_cluster("--sites", "arden,brisk,corvel", "--rtt", "20")
+    cluster.admin("place", "genomes", "--sites=arden,brisk")
+    session = cluster.connect("arden", "genomes")
+    with console(cluster.config("arden")) as url:
+        browser.get(url)
+
+        def rate_shows():
+            session.put("load", noise(2 << 20))
+            return "MiB/s" in "".join(texts(browser, "#sites tbody tr:first-child"))
+
+        eventually(rate_shows)
+        cluster.dev("partition", "arden", "brisk")
+        eventually(lambda: "for genomes, flushes fail" in "".join(texts(browser, "#attention")))

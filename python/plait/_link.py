@@ -44,6 +44,7 @@ class Link:
         _links.add(weakref.ref(self, _links.discard))
 
     def share(self, reload: Callable[[], _native.Config]) -> None:
+        """A shared one has no owner to open another when it ends, so it does that itself."""
         self._reload = reload
 
     def connection(self) -> _native.Connection:

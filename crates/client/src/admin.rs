@@ -63,8 +63,8 @@ impl Session {
         if status.publishing && status.waiting.is_none() {
             let ask = |read| self.port().call(Call::Read { at: At::Latest, read }, PATIENCE);
             let (answer, counts) = futures::join!(ask(Read::Voided), ask(Read::ConflictCounts));
-            if let Ok(Value::ConflictCounts(counts)) = counts.map(|response| response.value) {
-                status.conflicts = Some(counts.iter().map(|(_, count)| count).sum());
+            if let Ok(Value::ConflictCounts(counts, is_whole)) = counts.map(|response| response.value) {
+                status.conflicts = is_whole.then(|| counts.iter().map(|(_, count)| count).sum());
                 for (container, count) in counts {
                     *status.conflicts_in.entry(container.to_string()).or_default() += count;
                 }

@@ -18,10 +18,13 @@ use crate::history::Reader;
 use crate::key;
 use crate::record::Arrival;
 use crate::steps::Walk;
-use crate::table::Cursor;
+use crate::table::{Cursor, END};
 
 /// The most paths that wait to be looked at, that one count looks at, and that are counted.
 const MOST: usize = 16 << 10;
+
+/// How many of the paths that a replica opened with are looked at for each count.
+const SCANNED: usize = 16 << 10;
 
 const RECENT: Time = 60 * SECOND;
 
@@ -54,12 +57,19 @@ pub struct Contested {
     suspects: Mutex<BTreeSet<Vec<u8>>>,
     /// With the time of each one's conflict, and whether that was old when it was found.
     found: Mutex<BTreeMap<Vec<u8>, (Time, bool)>>,
+    /// Where [`Self::scan_on`] goes on, until it has ended.
+    unscanned: Mutex<Option<Vec<u8>>>,
+}
+
+fn reach_of(reach: &Reach, name: &[u8]) -> Time {
+    key::checked_container(name).map_or(Time::MAX, |it| reach.of_path(&it, key::path_of(name)))
 }
 
 impl Contested {
     pub fn new(slots: usize) -> Self {
         let (writers, suspects, found) = Default::default();
-        Self { writers, slots, suspects, found }
+        // Reserved containers, and rows that are no records, sort before the digits.
+        Self { writers, slots, suspects, found, unscanned: Mutex::new(Some(b"0".into())) }
     }
 
     /// Each comes with whether it [can be overlooked](can_be_overlooked).
@@ -97,11 +107,27 @@ impl Contested {
         }
     }
 
+    /// Seeks suspects in a further part of the table, since none outlasts a restart. True once it has been through all.
+    pub fn scan_on(&self, now: Reader, reach: &Reach) -> Result<bool> {
+        let mut unscanned = self.unscanned.lock();
+        let Some(from) = &*unscanned else { return Ok(true) };
+        let (mut cursor, mut name, mut left) =
+            (Cursor::range(now.table, from, END.into())?, Vec::new(), SCANNED);
+        while cursor.copy_name(&mut name) && left > 0 {
+            let mut walk = Walk::new(&mut cursor, &name, now.sight, reach_of(reach, &name));
+            if !sides(&mut walk)?.steps.is_empty() || walk.is_behind {
+                self.suspect(&name);
+            }
+            cursor.skip_prefix(&name)?;
+            left -= 1;
+        }
+        *unscanned = cursor.row().map(|_| name);
+        Ok(unscanned.is_none())
+    }
+
     pub fn count(&self, now: Reader, reach: &Reach) -> Result<Vec<(Container, u64)>> {
         let mut found = self.found.lock();
-        let reach = |name: &[u8]| {
-            key::checked_container(name).map_or(Time::MAX, |it| reach.of_path(&it, key::path_of(name)))
-        };
+        let reach = |name: &[u8]| reach_of(reach, name);
         found.retain(|name, (time, _)| *time > reach(name));
         let mut suspects = std::mem::take(&mut *self.suspects.lock());
         // Deletes make no suspects, and may have ended the latest.

@@ -1,4 +1,3 @@
-# xfail
 """Brisk replaces Arden's file, and Arden reads it and appends. Every version that the console offers must be one that a site showed.
 In the control Arden replaces it itself."""
 

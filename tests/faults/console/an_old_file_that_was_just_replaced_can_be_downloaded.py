@@ -1,4 +1,3 @@
-# xfail
 """A file that is older than history's length is replaced. The console must offer what it held until then. In the control it is young."""
 
 import sys

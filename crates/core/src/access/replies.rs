@@ -69,7 +69,7 @@ impl Guard {
             Reply::Done { result: Ok(Response { value: Value::Voided(files), .. }), .. } => {
                 files.retain(|file| client.may_read(&file.container))
             }
-            Reply::Done { result: Ok(Response { value: Value::ConflictCounts(counts), .. }), .. } => {
+            Reply::Done { result: Ok(Response { value: Value::ConflictCounts(counts, _), .. }), .. } => {
                 counts.retain(|(container, _)| client.may_read(container.as_str()))
             }
             Reply::Done { result: Ok(Response { value: Value::Containers(all), .. }), .. } => {

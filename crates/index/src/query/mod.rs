@@ -99,7 +99,10 @@ pub fn answer(
             Query::History(query, reach) => {
                 history::answer(now, &ask.container, query, reach, &mut decided_by)?
             }
-            Query::ConflictCounts(reach) => Found::ConflictCounts(contested.count(now, reach)?),
+            Query::ConflictCounts(reach) => {
+                let is_whole = contested.scan_on(now, reach)?;
+                Found::ConflictCounts(contested.count(now, reach)?, is_whole)
+            }
             Query::AsOf(as_of, query) => {
                 let ask = Ask { container: ask.container.clone(), query: Query::clone(query) };
                 return history::as_of(now, *as_of, &ask, |then, folders| {

@@ -520,6 +520,7 @@ pub enum Value {
     Shards(u16),
     /// Each shard names its own.
     Containers(Vec<Container>),
-    ConflictCounts(Vec<(Container, u64)>),
+    /// With whether every shard has finished counting.
+    ConflictCounts(Vec<(Container, u64)>, bool),
     Authors(Vec<Option<String>>),
 }

@@ -68,6 +68,12 @@ pub fn problems(status: &Status, topology: &Topology) -> impl Iterator<Item = Pr
     failures(status, topology).into_iter().chain(hidden).chain(warnings(status, topology, &[]))
 }
 
+/// Says that a problem is that of some placed containers.
+pub fn of_placed(Placed { placement, containers, .. }: &Placed, what: &str) -> String {
+    let name = if containers.is_empty() { format!("placement {placement}") } else { containers.join(", ") };
+    format!("for {name}, {what}")
+}
+
 fn texts(problems: Vec<Problem>) -> Vec<String> {
     problems.into_iter().map(|problem| problem.what).collect()
 }
@@ -80,13 +86,11 @@ struct Findings {
 
 impl Findings {
     /// Adds those about placed containers that do not hold for the others too.
-    fn add(&mut self, other: Findings, Placed { placement, containers, .. }: &Placed) {
-        let name =
-            if containers.is_empty() { format!("placement {placement}") } else { containers.join(", ") };
+    fn add(&mut self, other: Findings, placed: &Placed) {
         for (own, mut theirs) in [(&mut self.failures, other.failures), (&mut self.warnings, other.warnings)]
         {
             theirs.retain(|it| !own.contains(it));
-            own.extend(theirs.iter().map(|it| format!("for {name}, {it}")));
+            own.extend(theirs.iter().map(|it| of_placed(placed, it)));
         }
     }
 }

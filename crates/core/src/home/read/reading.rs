@@ -360,9 +360,14 @@ impl Reading {
                 Value::History(Pages(found.filter_map(page).collect()))
             }
             Read::ConflictCounts => {
-                let counts =
-                    |found| if let Some(Found::ConflictCounts(it)) = found { it } else { Vec::new() };
-                Value::ConflictCounts(found.flat_map(counts).collect())
+                let (mut all, mut are_whole) = (Vec::new(), true);
+                for found in found {
+                    are_whole &= matches!(found, Some(Found::ConflictCounts(_, true)));
+                    if let Some(Found::ConflictCounts(counts, _)) = found {
+                        all.extend(counts);
+                    }
+                }
+                Value::ConflictCounts(all, are_whole)
             }
             Read::Fate { .. } | Read::AnyVoid { .. } | Read::SizeAfter { .. } => {
                 match found.flatten().next() {

@@ -1,5 +1,7 @@
 //! The console's views of containers, files, their history and their conflicts.
 
+use std::collections::HashMap;
+
 use anyhow::Result;
 use bytesize::ByteSize;
 use maud::{Html, html};
@@ -13,6 +15,7 @@ use crate::remote::{Remote, file_name};
 use crate::show::{self, Escaped};
 
 const ROWS: usize = 500;
+const HEADINGS: [&str; 6] = ["Time", "User", "Site", "Change", "Bytes", "Path, as it was then"];
 
 pub async fn containers(links: &Links, session: &Session) -> Result<Html> {
     let row = |name: &Container| html! { td { a href=(links.to("files", name, b"")) { (name) } } };
@@ -81,41 +84,67 @@ async fn listing(links: &Links, reader: &Reader, dir: &Remote, after: Option<Pat
     })
 }
 
-pub async fn history(links: &Links, reader: &Reader, remote: &Remote) -> Result<Html> {
-    let changes = reader.history(&remote.path).await?;
+/// The page that ends with the `count`th change. It counts from the oldest, so that new ones move no page.
+pub async fn history(links: &Links, reader: &Reader, remote: &Remote, count: usize) -> Result<Html> {
+    let mut changes = reader.history(&remote.path).await?;
+    changes.truncate(count);
     Ok(html! { (trail(links, remote)) h2 { "History" } (latest_changes(links, remote, &changes)) })
 }
 
 pub async fn conflicts(links: &Links, reader: &Reader, remote: &Remote) -> Result<Html> {
     let all = reader.conflicts().await?;
+    let row = |side: &Changed| {
+        let then = state(links, remote, side, &format!("{}@{}", times::format(side.time), side.site));
+        html! { (cells(side)) td { a href=(then) { (Escaped(side.path.as_bytes())) } } }
+    };
     Ok(html! {
         (trail(links, remote))
         h2 { "Conflicts: " (all.len()) }
-        (changes(links, remote, all.iter().take(ROWS).flat_map(|conflict| &conflict.sides)))
+        (table(&HEADINGS, all.iter().take(ROWS).flat_map(|conflict| &conflict.sides).map(row)))
         p { code { "plait cat PATH --at TIME --side SITE" } " gives one side's version, and " code { "plait conflicts" } " lists them all." }
     })
 }
 
+/// The last page of `all`, newest first. History may have lost the state just after an old change, and still have that
+/// before the next, so each leads to both.
 fn latest_changes(links: &Links, remote: &Remote, all: &[Changed]) -> Html {
-    html! {
-        (changes(links, remote, all.iter().rev().take(ROWS)))
-        p {
-            code { "plait restore PATH --at TIME" } " brings files back. "
-            @if all.len() > ROWS { code { "plait history" } " lists the " (all.len() - ROWS) " earlier changes too." }
+    let mut last = HashMap::new();
+    let had_files: Vec<_> = all
+        .iter()
+        .map(|it| last.insert(&it.path, it.action).is_some_and(|earlier| !earlier.removes()))
+        .collect();
+    let row = |(change, had_file): (&Changed, bool)| {
+        let state = |time| state(links, remote, change, &times::format(time));
+        let (path, before) = (Escaped(change.path.as_bytes()), state(change.time.saturating_sub(1)));
+        html! {
+            (cells(change))
+            td {
+                @if !change.action.removes() {
+                    a href=(state(change.time)) { (path) }
+                    @if had_file { " (" a href=(before) { "before" } ")" }
+                } @else if had_file { a href=(before) { (path) } } @else { (path) }
+            }
         }
+    };
+    let earlier = format!("history-{}", all.len().saturating_sub(ROWS));
+    html! {
+        (table(&HEADINGS, all.iter().zip(had_files).rev().take(ROWS).map(row)))
+        @if all.len() > ROWS {
+            p { a href=(links.to(&earlier, &remote.container, remote.path.as_bytes())) { "Earlier changes" } }
+        }
+        p { code { "plait restore PATH --at TIME" } " brings files back. Give a time before the first delete." }
     }
 }
 
-fn changes<'a>(links: &Links, remote: &Remote, changes: impl Iterator<Item = &'a Changed>) -> Html {
-    let row = |change: &Changed| {
-        let [time, user, site, action, bytes, path] = history::cells(change);
-        let then = format!("{}@@{}@{site}", remote.container.container, times::format(change.time));
-        html! {
-            td { (time) } td { (user) } td { (site) } td { (action) } td { (bytes) }
-            td { @if change.action.removes() { (path) } @else { a href=(links.to("files", then, change.path.as_bytes())) { (path) } } }
-        }
-    };
-    table(&["Time", "User", "Site", "Change", "Bytes", "Path, as it was then"], changes.map(row))
+/// The address of the changed path's page at a moment.
+fn state(links: &Links, remote: &Remote, change: &Changed, moment: &str) -> String {
+    links.to("files", format!("{}@@{moment}", remote.container.container), change.path.as_bytes())
+}
+
+/// All but the path.
+fn cells(change: &Changed) -> Html {
+    let [cells @ .., _] = history::cells(change);
+    html! { @for cell in cells { td { (cell) } } }
 }
 
 /// The path, with a link for each directory above it.

@@ -42,8 +42,21 @@ pub fn draw(links: &Links, observed: &Observed) -> Html {
     }
 }
 
-fn attention(links: &Links, Observed { status, topology, .. }: &Observed) -> Html {
-    let problems = health::problems(status, topology).chain(lost_writes(status));
+fn attention(links: &Links, Observed { status, topology, placed_topologies, .. }: &Observed) -> Html {
+    let own: Vec<_> = health::problems(status, topology).collect();
+    let mut placed = Vec::new();
+    for it in status.placed.iter().filter(|it| it.is_here) {
+        let theirs = match it.status.as_ref().zip(placed_topologies.get(&it.placement)) {
+            Some((status, topology)) => health::problems(status, topology).collect(),
+            None => vec![Problem::new("the site does not answer", "Run `plait health`.")],
+        };
+        let new = theirs.iter().filter(|problem| own.iter().all(|known| known.what != problem.what));
+        placed.extend(new.map(|problem| Problem::new(health::of_placed(it, &problem.what), problem.remedy)));
+    }
+    let uncounted = (status.publishing && status.conflicts.is_none()).then(|| {
+        Problem::new("conflicts are not all counted yet", "`plait conflicts CONTAINER` lists them all.")
+    });
+    let problems = own.into_iter().chain(placed).chain(lost_writes(status)).chain(uncounted);
     let problems = problems
         .map(|Problem { what, remedy }| html! { td.bad { (with_code(&what)) } td { (with_code(remedy)) } });
     let conflicts = status.conflicts_in.iter().map(|(container, count)| {

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::future::join_all;
 use plait_client::{Error, Session};
-use plait_model::status::Status;
+use plait_model::status::{Placed, Status};
+use plait_model::topology::ZoneId;
 use plait_model::{Cut, LaneId, Offset, Topology};
 use plait_net::config::ClientConfig;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::remote::ANY_CONTAINER;
 
@@ -27,22 +30,25 @@ pub struct Observed {
     pub at: Instant,
     pub status: Status,
     pub topology: Topology,
+    /// Of the placements that have answered.
+    pub placed_topologies: BTreeMap<ZoneId, Topology>,
     pub samples: VecDeque<Sample>,
 }
 
 pub struct Sampler<'a> {
     config: &'a ClientConfig,
     /// A failure leaves none, so that the next sample opens one.
-    session: Option<Session>,
-    ends: BTreeMap<LaneId, Offset>,
+    main: Option<Gauge>,
+    placed: BTreeMap<ZoneId, Gauge>,
     observed: watch::Sender<Observed>,
 }
 
 impl<'a> Sampler<'a> {
     pub async fn start(config: &'a ClientConfig) -> Result<(Self, watch::Receiver<Observed>)> {
-        let (status, topology, samples) = Default::default();
-        let (observed, receiver) = watch::channel(Observed { at: Instant::now(), status, topology, samples });
-        let mut sampler = Self { config, session: None, ends: BTreeMap::new(), observed };
+        let (status, topology, placed_topologies, samples) = Default::default();
+        let (observed, receiver) =
+            watch::channel(Observed { at: Instant::now(), status, topology, placed_topologies, samples });
+        let mut sampler = Self { config, main: None, placed: BTreeMap::new(), observed };
         sampler.sample().await?;
         Ok((sampler, receiver))
     }
@@ -59,34 +65,82 @@ impl<'a> Sampler<'a> {
     }
 
     async fn sample(&mut self) -> Result<(), Error> {
-        let session = match self.session.take() {
-            Some(session) => session,
-            None => Session::connect(self.config, ANY_CONTAINER).await?,
+        let mut main = match self.main.take() {
+            Some(main) => main,
+            None => Gauge::new(Session::connect(self.config, ANY_CONTAINER).await?),
         };
-        let (status, topology) = futures::try_join!(session.full_status(), session.topology())?;
-        // A site that gives no view still has a status.
-        let reader = tokio::time::timeout(EVERY, session.view()).await.ok().transpose()?;
-        let cut = reader.as_ref().and_then(|reader| Some(&*reader.view()?.cut));
-        let rates = cut.map(|cut| self.rates(cut, &topology)).unwrap_or_default();
-        self.ends = cut.iter().flat_map(|cut| &cut.lanes).map(|(&lane, reach)| (lane, reach.upto)).collect();
+        let status = main.session.full_status().await?;
+        let (config, mut open) = (self.config, std::mem::take(&mut self.placed));
+        let placed = status.placed.iter().filter(|it| it.is_here).map(|&Placed { placement, .. }| {
+            let gauge = open.remove(&placement);
+            timeout(3 * EVERY, async move {
+                let mut gauge = match gauge {
+                    Some(gauge) => gauge,
+                    None => {
+                        Gauge::new(Session::connect_in(config, placement, ANY_CONTAINER, 2 * EVERY).await?)
+                    }
+                };
+                Ok::<_, Error>((placement, gauge.read().await?, gauge))
+            })
+        });
+        let (own, placed) = futures::join!(main.read(), join_all(placed));
+        let ((topology, mut rates), mut placed_topologies) = (own?, BTreeMap::new());
+        for answer in placed {
+            let Ok(Ok((placement, (topology, more), gauge))) = answer else {
+                rates = None;
+                continue;
+            };
+            rates = rates.zip(more).map(|(mut rates, more)| {
+                more.into_iter().for_each(|(site, rate)| *rates.entry(site).or_default() += rate);
+                rates
+            });
+            placed_topologies.insert(placement, topology);
+            self.placed.insert(placement, gauge);
+        }
         let lags = status.links.iter().filter_map(|link| Some((link.site.clone(), link.lag_s?))).collect();
         self.observed.send_modify(|observed| {
             (observed.at, observed.status, observed.topology) = (Instant::now(), status, topology);
+            observed.placed_topologies = placed_topologies;
             observed.samples.retain(|sample| sample.at.elapsed() < KEPT);
-            observed.samples.push_back(Sample { at: observed.at, lags, rates });
+            observed.samples.push_back(Sample { at: observed.at, lags, rates: rates.unwrap_or_default() });
         });
-        self.session = Some(session);
+        self.main = Some(main);
         Ok(())
+    }
+}
+
+/// Follows the cuts of one zone.
+struct Gauge {
+    session: Session,
+    at: Instant,
+    ends: BTreeMap<LaneId, Offset>,
+}
+
+impl Gauge {
+    fn new(session: Session) -> Self {
+        Self { session, at: Instant::now(), ends: BTreeMap::new() }
+    }
+
+    /// The zone's topology and, unless it gives no view, its [rates](Sample::rates) since the last reading.
+    async fn read(&mut self) -> Result<(Topology, Option<BTreeMap<String, f64>>), Error> {
+        let topology = self.session.topology().await?;
+        let reader = timeout(EVERY, self.session.view()).await.ok().transpose()?;
+        let cut = reader.as_ref().and_then(|reader| Some(&*reader.view()?.cut));
+        let rates = cut.map(|cut| self.rates(cut, &topology));
+        self.at = Instant::now();
+        self.ends = cut.iter().flat_map(|cut| &cut.lanes).map(|(&lane, reach)| (lane, reach.upto)).collect();
+        Ok((topology, rates))
     }
 
     /// A cut leaves out lanes that have long been idle, so one counts from the sample after it appears.
     fn rates(&self, cut: &Cut, topology: &Topology) -> BTreeMap<String, f64> {
-        let seconds = self.observed.borrow().at.elapsed().as_secs_f64();
-        let rate = |site| {
-            let lanes = cut.lanes.iter().filter(|(lane, _)| lane.author().site == site);
+        let seconds = self.at.elapsed().as_secs_f64();
+        let mut rates = BTreeMap::new();
+        for site in &topology.sites {
+            let lanes = cut.lanes.iter().filter(|(lane, _)| lane.author().site == site.id);
             let grown = lanes.filter_map(|(lane, reach)| reach.upto.checked_sub(*self.ends.get(lane)?));
-            grown.sum::<u64>() as f64 / seconds
-        };
-        topology.sites.iter().map(|site| (site.name.clone(), rate(site.id))).collect()
+            *rates.entry(site.name.clone()).or_default() += grown.sum::<u64>() as f64 / seconds;
+        }
+        rates
     }
 }

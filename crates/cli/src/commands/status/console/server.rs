@@ -94,7 +94,14 @@ impl Server {
                 Some(Error::Unavailable(_)) => StatusCode::SERVICE_UNAVAILABLE,
                 _ => StatusCode::NOT_FOUND,
             };
-            self.page(status, &links, false, html! { p.bad { (format!("{error:#}")) } })
+            let is_missing = matches!(error.downcast_ref(), Some(Error::NotFound(_)));
+            let content = html! {
+                p.bad { (format!("{error:#}")) }
+                @if let Some(name) = address.strip_prefix("files/").filter(|_| is_missing) {
+                    a href={ (links.0) "history/" (name) } { "Its history" }
+                }
+            };
+            self.page(status, &links, false, content)
         })
     }
 
@@ -119,10 +126,13 @@ impl Server {
                 match view {
                     "files" => files::entry(links, &reader, &remote).await?,
                     "after" => files::next_page(links, &reader, &remote).await?,
-                    "history" => files::history(links, &reader, &remote).await?,
+                    "history" => files::history(links, &reader, &remote, usize::MAX).await?,
                     "conflicts" => files::conflicts(links, &reader, &remote).await?,
                     "download" => return Ok(download(reader.open(remote.file()?, 0, None).await?.chunks)),
-                    _ => bail!("there is no such page"),
+                    _ => match view.strip_prefix("history-").map(str::parse) {
+                        Some(Ok(count)) => files::history(links, &reader, &remote, count).await?,
+                        _ => bail!("there is no such page"),
+                    },
                 }
             }
         };
