@@ -79,7 +79,7 @@ class Moves(Writes):
             target._link.connection().copy_as_new(_args.path(stat.path), _args.path(place.path))
         else:
             with source.view() as view:
-                target._copy_file_from(view, stat.path, place.path)
+                target._copy_file_from(source, view, stat.path, place.path)
         self._settle(target)
 
     def mv(

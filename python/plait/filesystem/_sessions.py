@@ -60,12 +60,13 @@ class SharedSession(Session):
         """Copies a file or a tree from a view of another container."""
         self._link.connection().copy_from(view._reader(), _args.path(source), _args.path(target))
 
-    def _copy_file_from(self, view: View, source: str, target: str) -> None:
-        """Like `_copy_from`, for a file whose copy is dated now."""
+    def _copy_file_from(self, reader: Session, view: View, source: str, target: str) -> None:
+        """Like `_copy_from`, for a file whose copy is dated now. The view is `reader`'s."""
         stat = view.stat(source, follow_symlinks=True)
         file = Writer(self._upload(target, _args.attrs("file", stat.meta, stat.mode), "narrow"), target)
         try:
             file.writelines(view.chunks(stat.path))
+            self._link.connection().carry_on_from(reader._link.connection())
             file._save()
         finally:
             file.discard()
