@@ -257,3 +257,22 @@ fn history_gives_way_after_a_restart_while_another_site_is_silent() {
         });
     }
 }
+
+#[test]
+fn a_site_that_has_heard_no_other_since_its_start_calls_no_version_expired() {
+    case(&[LONG, LONG], async |sim| {
+        fill(sim, 1, Fullness::Small);
+        sim.sleep(SOON).await;
+        let time = put_and_delete(sim).await;
+        sim.sleep(SOON).await;
+        let apart = sim.world().isolate(SiteId(1));
+        restart_site(sim, SiteId(1));
+        sim.sleep(ms(500)).await;
+        assert!(sim.vouch(SiteId(1)).await);
+        let read = sim.read_as_of(ABROAD, time).await;
+        assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        assert!(has_it(sim, ABROAD, time).await);
+    });
+}

@@ -184,7 +184,9 @@ impl Fetcher {
             {
                 Some(Absence::Certain)
             } else {
-                Some(if holders.is_empty() { Absence::OutOfReach } else { Absence::Likely })
+                // After a restart, nothing is known of what the nodes hold that have not been heard since.
+                let knows_all = cx.topology().member_ids().all(|node| directory.has_node_report(node));
+                Some(if holders.is_empty() || !knows_all { Absence::OutOfReach } else { Absence::Likely })
             }
         };
         let repeated = self.fetches.iter().filter(|(_, fetch)| fetch.rounds > 1);
