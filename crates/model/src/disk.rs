@@ -99,7 +99,11 @@ impl Stock {
                 due.without(&Ranges::union(lacking.iter().flat_map(|it| it.bytes.iter()).collect()));
             freeable.remove(0..unnamed.spared);
             self.amounts.insert(region, archived::weigh(lists, |range| freeable.bytes_within(range)));
-            self.lacking.extend(lacking.into_iter().map(|lack| Lack { is_archived: true, ..lack }));
+            let lasting = archived::union(lists.iter().filter(|it| it.expiry.is_none())).unwrap_or_default();
+            self.lacking.extend(lacking.into_iter().map(|lack| {
+                let is_history = lack.bytes.iter().all(|range| lasting.bytes_within(range) == 0);
+                Lack { is_archived: true, is_history, ..lack }
+            }));
         }
     }
 }
@@ -112,8 +116,10 @@ pub struct Lack {
     pub bytes: Ranges,
     /// Those bytes, each widened up to the next data that the disk has. Adjacent batches without any make one range.
     pub bare: Ranges,
-    /// No view needs them, so they are sought only within the site and nothing waits for them.
+    /// No view needs them, so no flush waits for them.
     pub is_archived: bool,
+    /// Only history keeps them, and not `plait lost`. So they are sought only within the site.
+    pub is_history: bool,
 }
 
 impl Lack {
@@ -121,7 +127,7 @@ impl Lack {
     pub fn new(lane: LaneId, batches: Range<Offset>, bytes: Ranges, kept: &Ranges) -> Self {
         let bare =
             kept.gaps(batches.clone()).iter().filter(|gap| bytes.bytes_within(gap.clone()) > 0).collect();
-        Self { lane, batches, bytes, bare, is_archived: false }
+        Self { lane, batches, bytes, bare, is_archived: false, is_history: false }
     }
 }
 

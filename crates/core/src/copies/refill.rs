@@ -1,4 +1,4 @@
-//! Fetches the bytes that records name and a disk lacks, from any holder at any site. Archived ones come only from its own.
+//! Fetches the bytes that records name and a disk lacks, from any holder at any site. History comes only from its own.
 //!
 //! It asks for as much at a time as comes within a second, and keeps an answer however late that is.
 
@@ -95,13 +95,14 @@ impl Seeker {
             let holders = cx
                 .directory()
                 .holders(lack.lane)
-                .filter(|(node, _)| !lack.is_archived || (node.site == cx.me().site && *node != cx.me()))
+                .filter(|(node, _)| !lack.is_archived || *node != cx.me())
+                .filter(|(node, _)| !lack.is_history || node.site == cx.me().site)
                 .filter(|(_, held)| held.bytes_within(lack.batches.clone()) > 0);
             let (mut holders, absent): (Vec<_>, Vec<_>) =
                 holders.map(|(node, _)| node).partition(|&node| cx.directory().is_up(node));
             holders.sort_by_key(|&node| (node.site == cx.me().site, node.number ^ cx.me().number));
             let sees_all = absent.is_empty()
-                && match lack.is_archived {
+                && match lack.is_history {
                     true => cx.members().all(|node| has_spoken(cx, node)),
                     false => knows_every_node_report(cx),
                 };

@@ -32,6 +32,8 @@ pub struct Holdings {
     pub metadata_only: LaneRanges,
     /// Those of them at which it has yet to look.
     pub unchecked: LaneRanges,
+    /// Bytes for history or for `plait lost` that it lacks, and still seeks.
+    pub archived_sought: LaneRanges,
     /// The batches that it has in memory, on their way to its disk.
     pub arriving: LaneRanges,
     /// Named bytes that it lacks, and has sought everywhere.
@@ -125,7 +127,9 @@ impl Inventory {
 pub fn short_of_sites(wanted: &LaneRanges, sites: &[Inventory], count: usize) -> LaneRanges {
     // What at most 0, 1, ... of the sites so far have.
     let mut at_most = vec![wanted.clone(); count];
-    for copies in sites.iter().map(|site| site.copies(None)) {
+    for site in sites {
+        let mut copies = LaneRanges::default();
+        site.nodes.values().for_each(|it| copies.extend(it.copies().without(&it.archived_sought).iter()));
         for fewer in (0..count).rev() {
             let mut still = at_most[fewer].clone().without(&copies);
             at_most[..fewer].iter().for_each(|rarer| still.extend(rarer.iter()));

@@ -64,6 +64,7 @@ pub fn answer(
             .chain(cx.disk().compaction.checking.iter())
             .collect(),
         arriving: primaries.waiting().chain(cx.disk().writing()).collect(),
+        archived_sought: cx.disk().compaction.archived_sought.clone(),
         scraps: cx.disk().scraps.clone(),
         gone: cx.disk().compaction.gone.clone(),
     };
