@@ -7,6 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use plait_client::{Error, Session};
 use plait_model::access::ANY_CONTAINER;
 use plait_model::status::Waiting;
+use plait_model::topology::ZoneId;
 use plait_model::{NodeId, Topology};
 use plait_net::config::ClientConfig;
 use plait_net::tls::Dialer;
@@ -64,7 +65,9 @@ async fn serves_in(session: &Session, linked: bool) -> Result<()> {
         }
         return Ok(());
     }
-    session.latest().stat_many(["probe"]).await?;
+    if session.zone() != ZoneId::EMPTY {
+        session.latest().stat_many(["probe"]).await?;
+    }
     for link in &status.links {
         ensure!(link.reachable || !linked, "it does not hear {}", link.site);
     }

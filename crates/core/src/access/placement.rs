@@ -70,6 +70,12 @@ pub fn dismissal(cx: &Context, container: &Container, choice: ZoneChoice) -> Opt
     }
 }
 
+/// The name of the sessions that ask about a site is also that of an ordinary container, which a small site does not keep.
+pub fn check_need(cx: &Context, container: &Container, need: Need) -> Result<(), String> {
+    let is_refused = cx.zone() == ZoneId::EMPTY && matches!(need, Need::Read | Need::Write);
+    if is_refused { Err(elsewhere(cx, container)) } else { Ok(()) }
+}
+
 /// Outside its container's zone, a session can only delete what was taken there by mistake.
 pub fn check_write(cx: &Context, container: &Container, op: &Op) -> Result<(), Refusal> {
     let topology = cx.cluster_topology();

@@ -101,7 +101,8 @@ impl Guard {
                 Verdict::Hold(Request::Write(op))
             }
             Request::Write(op) => {
-                if let Err(reason) = client.check_op(policy, &op) {
+                let here = placement::check_need(cx, &container, needs::of_op(&op));
+                if let Err(reason) = client.check_op(policy, &op).and(here) {
                     return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason)));
                 } else if let Err(refusal) = placement::check_write(cx, &container, &op) {
                     return Verdict::Refuse(op, refusal);
@@ -133,7 +134,8 @@ impl Guard {
                 }
             }
             Request::Call { id, basis, call } => {
-                let mut allowed = client.check(needs::of_call(&call));
+                let need = needs::of_call(&call);
+                let mut allowed = client.check(need).and(placement::check_need(cx, &container, need));
                 let is_sure = || client.who.credential.holds_authority || self.gossip.can_check(cx);
                 if allowed.is_ok() && calls::is_final(&call) && !is_sure() {
                     if self.gossip.may_check_soon(cx) {

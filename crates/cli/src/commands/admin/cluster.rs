@@ -18,7 +18,7 @@ use plait_net::deploy::{self, Deployment};
 use tokio::time::timeout;
 
 use super::zone::Zone;
-use super::{changes, room};
+use super::{changes, leftovers, room};
 use crate::remote::{self, ANY_CONTAINER};
 
 /// How long a site may take to answer before a command goes on without it.
@@ -227,12 +227,18 @@ impl Cluster {
 
     /// Fails if a site has a majority, and would lose that to nodes which `new` adds and which do not run.
     pub async fn check_growth(&self, new: &Topology) -> Result<()> {
-        for Reached { name, topology, .. } in self.recipients(new) {
-            let (Some(was), Some(site)) = (topology.site_named(name), new.site_named(name)) else { continue };
+        for site @ Site { name, .. } in new.live_sites() {
+            let reached = self.sites.iter().find(|it| it.name == *name);
+            let topology = reached.map_or(self.running(), |it| &it.topology);
+            let Some(was) = topology.site_named(name) else { continue };
             if site.member_ids().all(|node| topology.member(node).is_some()) {
                 continue;
             }
-            let running = self.main().running_nodes(site).await?;
+            let running = match reached {
+                Some(_) => self.main().running_nodes(site).await?,
+                // No other site can ask the new nodes. They join by themselves once all of them run.
+                None => leftovers::find(&self.main(), was).await?.old_copies.into_keys().collect(),
+            };
             let has_majority = |site: &Site| {
                 2 * site.member_ids().filter(|it| running.contains(it)).count() > site.member_ids().count()
             };

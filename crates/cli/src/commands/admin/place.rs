@@ -9,6 +9,7 @@ use futures::future::{join_all, select_ok, try_join_all};
 use plait_model::status::Inventory;
 use plait_model::topology::{self, MembershipState, Site, ZoneId};
 use plait_model::{Container, NodeId, SiteId, Topology};
+use plait_net::deploy::next_time;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -291,8 +292,9 @@ impl Command {
         };
         match prove.await {
             Ok(inventory) => {
+                // The cut's time follows the fastest clock, which a restored site may never have heard of.
                 left.zone_mut(id).expect("it has the containers").sites[entry].left_at =
-                    inventory.cut.time.max(1);
+                    inventory.cut.time.clamp(1, next_time(0));
                 // Nodes that have been closed delete their copies, so nothing overrides this proof.
                 let closing = sites::close_for_good(cluster, &zones, name, open, closed);
                 closing.await.with_context(|| format!("did not take {name} away"))?;
@@ -366,6 +368,12 @@ async fn check_arrived(zone: &Zone, inventories: &[Inventory]) -> Result<()> {
     for (site, far) in
         zone.topology.live_sites().zip(inventories).filter(|it| !zone.sessions.contains_key(&it.0.id))
     {
+        let hiding = far.hiding(&zone.topology);
+        ensure!(
+            hiding.is_empty(),
+            "{} may hold writes that no other node has",
+            proof::names(&zone.topology, &hiding)
+        );
         let near = zone.inventory(*zone.sessions.keys().next().context("no site answered")?).await?.cut;
         let shown = far.cut.lanes.iter().map(|(&lane, it)| (lane, it.upto));
         let mut ends = shown.chain(far.nodes.values().flat_map(|it| it.authored.clone()));
