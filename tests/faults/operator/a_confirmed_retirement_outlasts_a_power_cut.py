@@ -77,6 +77,8 @@ for node in A:
     )
     mount_disk(node)
 dev("up")
+if is_remove:  # The only site now runs on copies of its disks.
+    run("plait", "admin", "vouch", CLUSTER, "arden", check=True)
 with at() as s:
     s.put("f", b"data")
     is_remove or s.flush()
