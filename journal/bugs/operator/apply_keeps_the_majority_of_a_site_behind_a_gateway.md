@@ -9,6 +9,8 @@ The manual says that `apply` refuses while so many new nodes are absent that the
 **Cause.** By reading: `Cluster::check_growth` in `crates/cli/src/commands/admin/cluster.rs` looks only at the sites where the command has a session. The others get the topology
 from those, unchecked. `check_room` skips such a site too.
 
-**Fix.** Open. Not tried. Start the new nodes before `apply`, or run it at their site.
+**Fix.** The check covers every site, and asks the old nodes of one behind a gateway through the others. Its new nodes count as absent, and join by themselves once all of them run. `check_room` still skips such a site.
+
+**Cost.** None.
 
 **Test.** `tests/faults/operator/apply_keeps_the_majority_of_a_site_behind_a_gateway.py`.

@@ -11,6 +11,8 @@ ship to every site and stay until they are dismissed, and that `retire` first ch
 without its data never seeks them. `Holdings::copies` in `crates/model/src/status/inventory.rs` counts that batch as a whole copy, so `proof::retirement` passes.
 `place` uses the same proof before a site deletes its copies, and the loss of Arden would have the same result. Versions that only Arden's history has go the same way.
 
-**Fix.** Open. Not tried. Copy out all that `plait lost` lists before you retire a site or take it away from a container.
+**Fix.** A holder seeks the bytes of void writes at every site. While it seeks any archived bytes, they count as no copy for `retire` or `place`. Earlier versions are still sought only within a site, since each site has its own history.
+
+**Cost.** Those bytes cross the link once more.
 
 **Test.** `tests/faults/operator/retire_spares_a_void_write_that_a_full_site_took.py`.

@@ -9,6 +9,8 @@ was missing, and `plait rm` exited 0 and removed nothing. Any other ordinary con
 **Cause.** By reading: `ANY_CONTAINER`, on which `status` and the operator's commands open their sessions, is the valid name `cluster`. `dismissal` in
 `crates/core/src/access/placement.rs` gives every such session to the site's main zone, which at this site has no container. `check_write` lets its deletes pass.
 
-**Fix.** Open. Not tried. Give the container another name.
+**Fix.** The main zone of such a site denies every call that needs the right to read or write a container.
+
+**Cost.** None.
 
 **Test.** `tests/faults/placement/a_placed_only_site_refuses_the_container_named_cluster.py`.

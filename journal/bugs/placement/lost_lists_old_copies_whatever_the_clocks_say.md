@@ -10,6 +10,8 @@ is `--delete-old-copies`, which would destroy the file. It takes a wrong clock, 
 **Cause.** By reading: `take_away` stores the time of the site's cut as `left_at`, and that follows the fastest clock. `describe` in `crates/client/src/lost/misplaced.rs` lists only files
 with a later time. The restored site has never seen that time, and stamps its write earlier.
 
-**Fix.** Open. Not tried. Give a restored node the present `topology.toml`, so that it takes no such write.
+**Fix.** `left_at` is no later than the clock of the operator's machine. The list still goes by times, so a restored site whose own clocks are behind that moment can have a write left out.
+
+**Cost.** None.
 
 **Test.** `tests/faults/placement/lost_lists_old_copies_whatever_the_clocks_say.py`.

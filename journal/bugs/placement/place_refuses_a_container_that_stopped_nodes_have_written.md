@@ -10,6 +10,8 @@ It takes two faults at such a site. 3 of 3 runs failed, and 0 of 2 without the f
 **Cause.** By reading: for a site at which it has no session, `place` goes by `check_arrived` in `crates/cli/src/commands/admin/place.rs`. That looks only at the cuts and the own lanes
 of the nodes that answer, and never at `Inventory::hiding`. `check_heard` passes any node whose address refuses the connection, which this firewall does for running nodes too.
 
-**Fix.** Open. Not tried. Place a container only while `health --strict` passes at every site.
+**Fix.** A site at which the command has no session must also have no silent node that may hide a write. A site in reach is asked the same by its session.
+
+**Cost.** None.
 
 **Test.** `tests/faults/placement/place_refuses_a_container_that_stopped_nodes_have_written.py`.

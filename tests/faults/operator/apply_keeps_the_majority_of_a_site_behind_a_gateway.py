@@ -1,4 +1,3 @@
-# xfail
 # needs root
 """Brisk has two nodes behind a gateway. The operator at Arden adds two more, and runs `apply` before they are installed.
 

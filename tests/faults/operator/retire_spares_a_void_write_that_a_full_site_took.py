@@ -1,4 +1,3 @@
-# xfail
 """Brisk is full when a synced append at Arden turns out void, and the job's file is then written anew.
 
 Brisk gets room again and catches up. `retire arden` without `--force` must then refuse, or leave the append in

@@ -1,4 +1,3 @@
-# xfail
 """An ordinary container is named "cluster". A site that keeps only placed containers must refuse it.
 
 It must not say that a file is missing, or accept its removal. In the control the container is named "clusters"."""

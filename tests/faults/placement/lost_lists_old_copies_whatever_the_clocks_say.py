@@ -1,4 +1,3 @@
-# xfail
 """Arden's clocks are ahead when Brisk is taken away. Brisk is later restored to before that, and takes a put while cut off.
 
 Only its old copies have the file, so `plait lost` there must list it. In the control all clocks are right."""

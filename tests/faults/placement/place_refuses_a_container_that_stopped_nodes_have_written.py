@@ -1,4 +1,3 @@
-# xfail
 # needs root
 """Brisk publishes a container's first file while its gateway is down. It loses power, and at first only the gateway starts.
 
