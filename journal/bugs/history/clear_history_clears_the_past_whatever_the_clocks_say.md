@@ -6,7 +6,7 @@
 
 **Cause.** `--until` was both resolved and checked by that clock.
 
-**Fix.** The command asks the container's sites for their time, and refuses a later one.
+**Fix.** The command asks the container's sites for their time, and refuses a later one. At first it needed the time of every site that it reached, so one without a majority stopped it.
 
 **Cost.** One of those sites must answer.
 

@@ -1,4 +1,3 @@
-# xfail
 """Two of Brisk's three nodes are down. The operator clears a container's history. That must take effect at Arden, which is
 sound, as it does if all of Brisk is down. Variant: `control` (only one of Brisk's nodes is down)."""
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use plait_model::access::Policy;
 use plait_model::history::{LengthSetting, Settings, times};
 use plait_model::{Container, Time};
@@ -58,12 +58,13 @@ fn time(text: &str) -> Result<String, String> {
 /// to be written lies before it.
 async fn resolve(zone: &Zone, container: &str, until: &str) -> Result<Time> {
     let sites = zone.topology.live_sites().filter(|site| zone.sessions.contains_key(&site.id));
-    let times = try_join_all(sites.map(async |site| {
+    let times = join_all(sites.map(async |site| {
         let session = zone.session_in(site, container).await?;
         session.refresh().await?;
         anyhow::Ok((session.site_time().await?, session.highest_key().time))
     }));
-    let times = times.await?;
+    // A site that cannot tell learns of the clearing later, as one that is down does.
+    let times = Vec::from_iter(times.await.into_iter().flatten());
     let slowest =
         times.iter().map(|&(now, _)| now).min().context("none of the container's sites answered")?;
     let now = times.iter().map(|&(_, written)| written).fold(slowest, Time::max);
