@@ -21,7 +21,7 @@ async fn with_session(test: impl AsyncFnOnce(&Cluster, Session)) {
 /// Where `bytes` lie in the first segment of some lane.
 fn address_of(cluster: &Cluster, bytes: &[u8]) -> Option<(LaneId, Offset)> {
     let inside = |dir| fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
-    inside(cluster.data_dir("arden-0").join("lanes")).find_map(|lane| {
+    inside(cluster.data_dir("arden-0").join("lanes")).filter(|it| it.is_dir()).find_map(|lane| {
         let segment = fs::read(inside(lane.clone()).min()?).ok()?;
         let offset = segment.windows(bytes.len()).position(|window| window == bytes)?;
         Some((LaneId(u64::from_str_radix(lane.file_name()?.to_str()?, 16).ok()?), offset as Offset))
