@@ -75,7 +75,8 @@ def test_mistakes_are_refused_and_change_nothing(own):
     own.down()
     own.dev("up")
     assert b"unfinished upload" in place(own, "uploading", "arden", code=1).stderr
-    assert paths(own.connect("arden", "uploading").list()) == []
+    with pytest.raises(plait.NotFoundError, match="nothing has been written"):
+        own.connect("arden", "uploading").list()
     with own.connect("brisk", "unsaved") as session:
         with pytest.raises(ZeroDivisionError), session.writer("a") as unsaved:
             unsaved.write(b"kept")

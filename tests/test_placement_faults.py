@@ -246,7 +246,8 @@ def test_an_operator_can_vouch_admit_and_declare_lost_in_a_placed_container(clus
     cluster.connect("arden.kim", "genomes").put("withheld", b"")
     assert b"NO VIEWS" in cluster.run("arden", "status").stdout
     cluster.admin("vouch", "arden")
-    assert paths(cluster.connect("arden", "genomes").list()) == []
+    with pytest.raises(plait.NotFoundError, match="nothing has been written"):
+        cluster.connect("arden", "genomes").list()
     cluster.dev("heal")
     [log] = eventually(lambda: cluster.status("arden")["unshown"])
     cluster.admin("admit", f"{log['lane']}:{log['log']}")
