@@ -115,6 +115,8 @@ def replay(top, steps):
             if call[0] == "open":
                 programs[number].close()
             if outcome == "EBUSY":  # A mount that shows a file as two inodes may refuse, with no effect.
+                if not (top / call[1]).exists() or (top / call[1]).stat().st_nlink == 1:
+                    return None, None
                 continue
             if programs[number].call(*call) != outcome:
                 return None, None
@@ -144,6 +146,8 @@ def play(rng, pool, tops, local):
             if any(it.call("close") for it, call in zip(chosen, calls, strict=True) if call[0] == "open"):
                 return turn
             outcomes = list(pool.map(call_after, chosen, calls, [rng.random() / 250 for _ in calls]))
+            for program, outcome in zip(chosen, outcomes, strict=True):
+                assert outcome != "EBUSY" or any(it.top == program.top and it.file for it in programs)
             if "ESTALE" in outcomes:
                 return turn
             steps, state = list(zip(numbers, calls, outcomes, strict=True)), state_of(witness)
