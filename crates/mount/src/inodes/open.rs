@@ -11,6 +11,8 @@ use crate::version::Version;
 pub struct Open {
     handles: u32,
     writers: u32,
+    /// Each handle that is only kept for a second try has a clone.
+    pub keepers: Arc<()>,
     /// How often someone else has been seen to start it over.
     takeovers: u64,
     /// The size that the kernel most likely has. Only `sizes` is sure.
@@ -30,6 +32,10 @@ impl Open {
 
     pub fn handles(&self) -> u32 {
         self.handles
+    }
+
+    pub fn is_used_by_a_program(&self) -> bool {
+        self.handles as usize >= Arc::strong_count(&self.keepers)
     }
 
     pub fn writers(&self) -> u32 {

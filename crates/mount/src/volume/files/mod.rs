@@ -88,6 +88,8 @@ pub struct OpenFile {
     pub(in crate::volume) volume: Arc<Volume>,
     pub ino: u64,
     pub writes: bool,
+    /// No program has it, and it is kept for a second try.
+    keeper: Option<Arc<()>>,
 
     /// It was opened with `O_TRUNC`.
     truncates: bool,

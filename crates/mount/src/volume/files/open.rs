@@ -49,6 +49,7 @@ impl Volume {
             volume: self.clone(),
             ino,
             writes,
+            keeper: None,
 
             truncates,
             emptier: truncates.then(|| inode.open.sizes.empty()).into(),
@@ -215,7 +216,12 @@ impl Volume {
                 return Ok((node, None));
             }
             let _pin = self.pin(node.ino).await;
-            match self.with_version(node.ino, |inode, _| self.hold(node.ino, inode, OFlags::RDONLY)).await {
+            let keep = |inode: &mut Inode, _| {
+                let mut file = self.hold(node.ino, inode, OFlags::RDONLY);
+                file.keeper.get_or_insert_with(|| inode.open.keepers.clone());
+                file
+            };
+            match self.with_version(node.ino, keep).await {
                 Ok(kept) => return Ok((node, Some(kept))),
                 Err(errno) => {
                     self.state.lock().inodes.forget(node.ino, 1);

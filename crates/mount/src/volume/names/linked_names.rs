@@ -236,7 +236,7 @@ impl Volume {
                 |name: &&Stat| inodes.stat_at(&name.path).is_some_and(|known| is_still_linked(known, name));
             let mut open: Vec<_> =
                 names.iter().filter(is_known).filter_map(|name| inodes.at(&name.path)).collect();
-            open.retain(|&ino| inodes.get(ino).is_ok_and(|inode| inode.open.handles() > 0));
+            open.retain(|&ino| inodes.get(ino).is_ok_and(|inode| inode.open.is_used_by_a_program()));
             let stays = open.first().copied().unwrap_or(ino);
             if open.iter().any(|&other| other != stays) {
                 warn(format!("{path:?} cannot be changed while several of its names are open"));
