@@ -10,10 +10,10 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [A crowd at one path takes turns](crowds.md)
 - [A directory's mtime is derived when it is read](directory-times.md)
 - [A file's rename reads once, from two shards](commit-by-rename.md)
-- [A machine that moves too few bytes](starved-machines.md)
 - [A lane changes keeper without a pause](moving-a-lane.md)
 - [A long file moves in parts with adjacent keys](long-renames.md)
 - [A lost site's lanes end, and nothing is let in](ended-lanes.md)
+- [A machine that moves too few bytes](starved-machines.md)
 - [A map of pieces for files with scattered writes](scattered-writes.md)
 - [A node's reads share one budget](memory-for-reads.md)
 - [A record without its bytes is no copy](hollow-copies.md)
@@ -28,10 +28,13 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [An open file is one incarnation of its path](open-files.md)
 - [An upgrade asks only where it changes a file](upgrade-confirmation.md)
 - [Answers that a program can rely on](mount-answers.md)
+- [Assumptions about other software, and their sources](assumptions.md)
 - [Backlogs wait on disk, and the cutter rations each link](sharing-the-wan.md)
 - [Calls that a mount makes on its own files](mount-own-calls.md)
 - [Calls that timed out at a site that could serve them](time-outs.md)
+- [Changes by path, and hard links within a site](changes-by-path.md)
 - [Close-to-open asks the name's panel](close-to-open.md)
+- [Commands that destroy ask about data outside the zones too](last-copies.md)
 - [Compression at the writer](compression.md)
 - [Connection buffers exist only while they hold bytes](connection-buffers.md)
 - [Count wake-ups and disk requests, and measure the disk as it is used](wake-ups-and-the-disk.md)
@@ -39,6 +42,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Disk layout: a file per lane, buffered, in preallocated space](disk-layout.md)
 - [Dropping names from the kernel](dropping-names.md)
 - [Early views stay, and are made of other sites' cuts](early-views.md)
+- [Every read is a cause](reads-as-causes.md)
 - [Fetching ahead in the mount](mount-prefetch.md)
 - [Fewer events for each write, and why that did not halve its cost](cost-of-a-write.md)
 - [Fewer round trips for each change of name](trips.md)
@@ -47,10 +51,13 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Finished lanes stay in what a cut means, and leave what is copied and sent](finished-lanes.md)
 - [Former keys: a signed list that a client gets from other nodes](former-keys.md)
 - [Freeing: holders ask, replicas scan, disks rewrite](freeing.md)
+- [fsspec in bulk: one refresh and one publication for a call](fsspec-in-bulk.md)
 - [Full disks are not broken disks](full-disks.md)
+- [Fuzzing for 0.12.0](fuzzing-of-0.12.md)
 - [Gateways splice connections, not messages](gateways.md)
 - [Hard links without file ids](hard-links.md)
 - [History](history.md)
+- [How a restore decides what it may write](restore.md)
 - [Keeping and listing the writes that do not show](lost-writes.md)
 - [Large renames are runs of chunks, and home nodes keep no state for views](large-changes-and-stateless-homes.md)
 - [Late records: check the bytes, and never guess a disk's age](late-records.md)
@@ -60,9 +67,10 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Locks are votes of small panels, kept in memory](locks.md)
 - [Logs that stand still are left out of rounds, not their lanes](many-held-logs.md)
 - [Long files and long pasts, beside 0.3.0](long-files-and-pasts.md)
+- [Looks under claims](looks-under-claims.md)
 - [Metrics come through the node's own port, and only the cutter speaks for a site](metrics.md)
-- [Names](names.md)
 - [Names, moves and absence in fsspec](fsspec-names-and-absence.md)
+- [Names](names.md)
 - [Nodes refuse an operation whose time is over a year ahead](wild-times.md)
 - [Nothing may grow with the square of a site](large-sites.md)
 - [One node for a large server: an inbox instead of several nodes](large-servers.md)
@@ -85,18 +93,20 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Stalls that one fault caused](stalls.md)
 - [Stuck replicas, and sessions that outlive their site](stand-ins-and-wiped-sites.md)
 - [Sweeps keep a census instead of reading every record](census.md)
-- [The Python module and forks](python-and-forks.md)
 - [The console](console.md)
 - [The cutter moves work off strained machines](balancing.md)
 - [The emulated WAN is a relay](emulated-wan.md)
+- [The faults that were known in 0.12.0, and where each stands](known-faults.md)
 - [The floor: a barrier in place of pins](floor.md)
-- [The independent check of the promises](promise-check.md)
 - [The history checker: unique writes, vector clocks and rounds](history-checker.md)
+- [The independent check of the promises](promise-check.md)
 - [The index engine: packed, filtered runs of lsm-tree tables](index-engine.md)
 - [The kernel's pages, and what FUSE does not say](mount-pages.md)
+- [The kernel's size of an open file](the-kernels-size.md)
 - [The last truncation of a file wins](last-truncation.md)
 - [The mount's conformance, and its speed in 0.3.0](mount-measurements.md)
 - [The node's folders, and one owner for each part of its state](node-structure.md)
+- [The Python module and forks](python-and-forks.md)
 - [The runs of 0.4.0's candidates on separate machines](runs-on-separate-machines.md)
 - [The runs on one machine](runs-on-one-machine.md)
 - [The simulation: an oracle that trusts nothing the protocol declares](simulation.md)
@@ -104,6 +114,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The yardstick is a bare acknowledgement path, not a ring of streams](roofline.md)
 - [What a node's failure costs](failover.md)
 - [What broke only on 300 machines](300-machines.md)
+- [What ends a site's wait](one-gate-for-catching-up.md)
 - [What one seal, faster shipping and cuts on demand cost](cost-of-one-seal.md)
 - [What stopped freeing, and the checks that found it](what-stops-freeing.md)
 - [What the fixes cost](cost-of-correctness.md)
@@ -112,6 +123,3 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Witnesses, and the proof before a command destroys](witnesses.md)
 - [Writers' logs share lanes, and their indexes are merged on arrival](logs-share-lanes-indexes-merge-on-arrival.md)
 - [Writes through a mount and fsspec: fewer trips and wake-ups](writes-through-a-mount.md)
-- [fsspec in bulk: one refresh and one publication for a call](fsspec-in-bulk.md)
-- [Assumptions about other software, and their sources](assumptions.md)
-- [Fuzzing for 0.12.0](fuzzing-of-0.12.md)

@@ -1,6 +1,6 @@
 # Open findings
 
-Faults that reading or the simulation has suggested. No test shows them, unless one is named. The manual's [known issues](../docs/known-issues.md) has the others,
+Faults that reading or the simulation has suggested. No test shows them, unless one is named. The [README](../README.md#known-issues) has the others,
 and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Data

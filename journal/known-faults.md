@@ -1,0 +1,85 @@
+# The faults that were known in 0.12.0, and where each stands
+
+The numbers are those in the names of cases, such as `k06_*`. The [README](../README.md#known-issues) has the open ones that a test shows.
+"Argued" means that the journal has an argument that no fix exists, from before 0.13.0.
+
+## Lost data
+
+| Id | Fault | State |
+| --- | --- | --- |
+| K1, K4 | Simulated flushes were lost, and a copy was freed too early | Errors of the oracle |
+| K2, K3, K5 | Simulated writes neither show nor are listed | Some fixed, some the oracle's; [the rest is open](open-findings.md) |
+| K6, K156 | An unacknowledged delete voids flushed appends | Fixed after a crash, and for a write in a paused node's socket. Not tried for one that a running node had taken |
+| K7, K132 | SQLite at two sites | Open; argued |
+| K8 | LMDB or WAL in two mounts | Fixed within a site, by a refusal |
+| K9 | An unseen `RWF_APPEND` | Open; argued |
+| K10, K11, K13 to K15, K136 | Half a Python file is saved | Open; earlier guesses lost files |
+| K12 | The same after `sys.exit(1)` | Fixed, but not for a bare `SystemExit` |
+| K16, K157 | A rotated log's flushed part is at no path | Not tried |
+| K17, K162 | `--let-in` shows writes without causes | Not tried |
+| K18 | A restored rename makes a late file without bytes | Not tried |
+| K19, K163 | `vouch` lets an old disk destroy a flushed file | Fixed, except for a false vouch beside an absent node |
+| K20, K158 | A lost site's rename is dropped | Not tried again |
+| K21, K61, K62 | A rolled-back disk beside a dead node hides a write | Open; argued for K21 and K62 |
+| K22, K35, K36, K65, K164 | Data of 0.9.0 or earlier reads differently, or stays listed as missing | Not tried |
+| K23 | A failed large file's copy has zeros | Fixed, as far as `TMPDIR` has room |
+| K24, K170 | A plain put replaces a link | Open; argued |
+| K25 | `rmdir` deletes a file | Fixed |
+| K26, K129, K130, K165 | `restore`, a rename or a condition replaces an unseen write | Fixed for writes that claim or had returned. Open for simultaneous plain writes and other sites |
+| K27 | Two `set_attrs` pass the limit | Fixed within a site |
+| K28, K134, K146 | Another site's rename or delete misses a change | Not tried |
+| K29 | An earlier `O_TRUNC` erases a slow mount's append | Open; a fix is unfinished |
+| K30, K31 | Gaps around `declare-lost` and in `plait lost` | Not tried |
+| K32 | A last copy behind a gap raises no alarm | Not tried |
+| K33, K159 to K161 | A write stays hidden after a revocation or a loss | Open; argued |
+| K34 | A killed program's unconfirmed bytes vanish | Not tried |
+| K128 | Two sites' directories mix under one name | Not tried |
+| K131 | A full disk ends all history | Fixed, for a sixteenth of each disk |
+| K133 | Entries leave `plait lost` unasked | Fixed |
+| K135, K171 | `retire` declares a filling site's old data lost | Not tried |
+
+## Wrong answers
+
+| Id | Fault | State |
+| --- | --- | --- |
+| K37 | A new session lacks a rename after a partial restore | Its fix is still unproven |
+| K38 | A new session lacks a published write | One cause fixed, one the oracle's |
+| K39, K41 | A rename reads too early; "caught up" misses a write | Errors of the oracle, and one real cause, which is fixed |
+| K40 | A cache under a lease lacks a write | Fixed |
+| K42, K137 | False and missed conflicts | Fixed, except where one node's stream overtakes another's |
+| K43 | A restored site with an old topology denies files | Fixed, except for snapshots of volumes |
+| K44, K142 | Hard links part under plain writes or at two sites | Open; it needs file ids |
+| K45, K54, K55 | `sendfile`'s zeros, and untraced appends | Not tried again |
+| K46, K48, K50, K52, K60 | A directory's `flock`, a marker after `ENOSPC`, exit codes of other programs, mtimes | Open; argued |
+| K47, K58, K63, K64 | A lock with two holders, a rename's false error, a wrong status | Not tried |
+| K49 | A marker follows a dropped append | Not reproduced. One half was changed by reading, and the other not tried |
+| K51 | A mount misses that its writes were void | Did not happen in 318 races |
+| K53, K59, K66 | A partial cached file, a skipped log, a file under a directory's name | Fixed |
+| K56, K57 | A held-up rename takes effect late | Open; a fix is unfinished |
+| K138 to K141, K143, K173 | A mount's stale or unordered answers | Not tried |
+| K144 | Causes do not cross placements | Fixed for `mv`. The rest is open |
+| K145 | S3 leaves files out | Reproduced, not tried |
+
+## Security and the rest
+
+| Id | Fault | State |
+| --- | --- | --- |
+| K67 | Two restored sites leak a placed container | Fixed, except for snapshots of volumes |
+| K68, K166 | Removed nodes serve a client | Copies of them serve no reads. They still acknowledge plain writes |
+| K69 to K75, K167, K168 | Revocations at restored sites, quotas on old disks, one user's load | Not tried |
+| K147 to K150, K172 | Names and bytes outside a placement | Not tried |
+| K151 | A cut-off site serves a revoked user | Not tried |
+| K152 | Anyone can dismiss or read another's lost writes | The client now refuses the dismissal. Nodes do not check it, and reading is unchanged |
+| K153 to K155, K169, K174, K175 | Needless errors, and bytes that stay | Not tried |
+
+## Found since by reading, with no test
+
+- A follower that is busy skips a file which was rewritten or deleted between two of its looks.
+- fsspec's `get` over a local file writes in place, and its `copy` of a tree reads several cuts.
+- A mount misses another site's rename of a file that it has itself replaced or removed. Behind `/dev/fd/N`, `SEEK_END` can give the end from before another mount's truncation.
+- Under `--no-close-to-open`, a change by path can vanish beside a rename.
+- Two wiped sites beside a dead third serve as empty after 3 s, if the topology has never changed.
+- A dropped site's keys are not revoked.
+- A time with nanoseconds passes for a stamp, so it can give a stale state after another site's clocks ran ahead.
+- The status can lack a conflict for the retention window after a restart, and the console shows a stopped site as healthy for about 10 s.
+- A node that stands still twice in a row serves a held write without a second challenge.
