@@ -44,95 +44,25 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## The simulation
 
-Each row is the same first 100,000 seeds, after the fixes for the row before. The first four had 12,000 to 20,000 others too.
-
-| Commit | Failures | |
-| --- | ---: | --- |
-| `39c60ec` | 34 | |
-| `9536ccd` | 49 | with new checks of space and leases |
-| `69e0e43` | 22 | |
-| `ed13168` | 15 | |
-| `c91b45e` | 4 | |
-| `a5d98f9` | 2 | |
-| `7b0e71c`, `4cdba0c`, `6364b73` | 0 | |
-
-The last fixes left most traces as they were, so that zero says little about other seeds. Of 50,000 that had no part in them, two failed at
-`7b0e71c`. One was the oracle's error. In the other a name was created twice: a lock's new voters were not told what its holders had written.
-Both are mended, and **new seeds should be expected to fail about as often**.
-
-Many failures were the oracle's, and docs/testing.md lists what it now lets pass. Faults are so dense that 74% of calls may time out. No rule of the history checker holds close-to-open.
-
-At `6ba0434`, 4 of 4,000 new seeds from 1,000,000,000 failed, and none of 3,000 lower ones. At `d43f68d`, about one in 1,500 did. The bugs that were fixed between have their files
-in [bugs](bugs). These are left:
-
-| Seed | What fails |
-| --- | --- |
-| 1000031030 at `6ba0434` | A read times out at a site with room, of a file that [a full site has relayed](bugs/stalls/a_site_with_room_reads_what_a_full_one_has_relayed.md). |
-| 303107 at `d43f68d` | After restores, flushes fail while one node is paused. Not traced. |
-| 303392 at `d43f68d` | A read of a session's own writes times out at a full site. Not traced. |
-| 1000702376 at `1ecec54` | A read times out after flipped bits and faults of links. Not traced. |
-| 1000501534 at `89d1606` | With one stream between two sites 8 s slow, one site's flushes take 6 s or time out. Not traced. |
-| 2012726, 2013420 at `e1157bb` | [Mistakes of the simulation](simulation.md#seeds-of-070). |
-
-At `9f4043a`, 20 of the 50,000 new seeds from 5,000,000 failed. In 11 the oracle counted a batch that its node had discarded, which is mended. These are left:
-
-| Seed | What fails |
-| --- | --- |
-| 5012265, 5019032, 5020874, 5025368 | A call times out. In the two that are partly traced, the site waits, with replaced disks. |
-| 5015888 | Copies stay short after a site is destroyed, probably since the run calls no operator. |
-
-At `a720105d`, none of 300 seeds from 1,000,000,000 failed, and one of 900 from 6,000,000:
-
-| Seed | What fails |
-| --- | --- |
-| 6000584 | A read times out on a destroyed site's bytes, of which the reader's site has no copy, while the third site is cut off. Its disks are small. Partly traced. |
-
-At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four causes were traced, and are mended. These have failed since:
-
-| Seed | What fails |
-| --- | --- |
-| 76 at `a00f0076` | Full sites hold back a late rename, so the floor cannot pass and the check of room fails. Partly traced. |
-| 110 at `a00f0076` | An early session is ended. Not traced. |
-| 723, 1186 at `da1323f7`; 389 at `764812ef` | A hand-off times out. Not traced. |
-| 187, just before `6d108245` | Reads time out after `declare-lost` while a node is down. Partly traced. |
-| 8100368 at `4f951f29` | A read times out. Not traced. |
-
-At `4f8f68ca`, 7 of 3,000 seeds from 11,000,000 failed. Three were wrong answers, and have had fixes. Shortly before `8eaa0ef9`, 3 of 1,000 from 12,000,000 did. These are left, beside one above:
-
-| Seed | What fails |
-| --- | --- |
-| 11000293 | The only older site is destroyed while an added one fills, which then shows nothing. Partly traced. |
-| 11000636 | An index replica asks again and again for a lane whose only holder at the site cannot be heard. Partly traced. |
-| 11002136, 11002912 | The check of room fails. Not traced. |
-| 12000505 | A hand-off times out while a node is unheard, after a retirement. Not traced. |
-
-These ranges were new when they ran:
+Each range was new when it ran. [Earlier runs](simulation.md#runs-up-to-0120) have other untraced time-outs, and [the causes found since](simulation.md#seeds-of-0120) have a table.
 
 | Commit | Seeds | Failures |
 | --- | --- | ---: |
-| 0.11.0 with the version raised | 3,000 from 13,000,000 | 6 |
-| `5501449f` | 10,000 from 14,000,000 | 17 |
-| `5501449f` | 5,000 from 1,000,900,000 | 21 |
-| `075c9193` | 15,000 from 15,000,000 | 27 |
+| `79f33035` | 20,000 from 9,200,000 | 44 |
+| Shortly before `7c119fa5` | 4,000 from 20,000,000 | 1, the oracle's |
+| Shortly before `cdeb8964` | 800 from 22,000,000 | 2 |
 
-At `db370d48`, 86 of 50,000 new seeds from 16,000,000 failed too, two of them in a check of flushes after disks were replaced. In 16036665 a flushed write was declared lost, and in 16039943 no other site had a flush.
+These are left. None has a marked test but the last.
 
-**None of those 71 is traced to its end.** The first eight rows may be lost data or wrong answers.
-
-| Seeds | What fails |
+| Seed | What fails |
 | --- | --- |
-| 13001048, 14005274, 15001055, 1000900371, 1000901387, 1000901902, 1000902182, 1000903264, 1000903460, 1000904179 | A write neither shows nor is in a lost write's copy. All but 15001055 ran before copies gave their surviving bytes, and the four that were looked at had lost a site. In 15001055 the write follows a truncation through a file that another site had rewritten, and nothing is listed. |
-| 14008829, 15004734, 15011472, 1000901604 | A write or rename does not show once all has healed. In 15004734 it is a large put, and no disk was replaced. |
-| 14009842, 15000915, 15006085, 15007078, 15009520, 15012952, 1000902014 | "Caught up" misses a write. The three that were looked at have restores and an ended lane, and in two the write depends on that lane. So it is probably stranded, which the oracle excuses only in narrower cases. |
-| 15001323, 15001863 | A new or refreshed session lacks a published write. The first has 17 topologies and a retirement, the second restores of several sites. |
-| 15010911, 15013836 | The oracle finds that a rename has read before its session's own write. |
-| 14002159, 14007359, 14009103, 15013895, 1000902815 | A cache under a read lease lacks a recalled write. In 14002159 and 14009103 two nodes of three were restored while the third was dead, and the voters forgot the recall. In 14007359 a lone site was restored whole. |
-| 14004954, 15010186, 15014705 | A conflict is listed whose later writer had seen the other side. They ran before one cause was mended, but 16003406 at `db370d48` shows that there is another. |
-| 14003060 | A node frees a copy of a put that was sent three times, though its floor leaves that. |
-| 13000060, 14007829, 15001092, 1000900691 | `plait lost` lists a write that showed. In 13000060 it is a held-back copy of a rename that was sent seven times, and was overwritten since. |
-| 13000670, 14001514, 1000901167 | An early session is ended after a retirement. |
-| 15012296, 15013168, 1000900640, 1000902020, 1000903412, 1000903440 | A few bytes are never freed. |
-| 26 others, such as 13000115, 14003194, 14004904, 15001151 and 15003122 | A hand-off, a recovery, a repair, a drain or a write times out. |
+| 22000526 at `8f54e800` | A site loses power while it is cut off, and is rightly vouched for. It starts again from an empty cut, and regains the data but not the cuts' names. A session is ended as if the disks were lost. Partly traced. |
+| 22000374 at `8f54e800` | A site's nodes get older disks one by one, and a third site is retired. The site then waits for another for good, though one has answered. Partly traced. |
+| 21000397 at `67f0338b` | A false conflict. The earlier write was resent, and the later writer had probably seen only one copy. No disk was replaced. |
+| 21000194 at `67f0338b` | A false conflict. A put is resent after its site was restored and vouched for, where the cut lacks its causes. |
+| 15011472 at `79f33035` | A lost site's acknowledged rename [is dropped](bugs/operator/a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it.md). The oracle does not excuse that. |
+| 9202694 at `79f33035` | The status stays 8 bytes short of copies. They are declared lost, and only one of their two holders still lists them as gone. Partly traced. |
+| 9209848, 9217148 at `79f33035` | An append [is never freed](bugs/seeds/a_write_that_only_a_lost_sites_unshipped_put_would_void_is_freed.md). |
 
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
 

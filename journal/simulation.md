@@ -180,3 +180,98 @@ earlier seeds had missed, so `plant.py` now discounts such seeds.
 | 2010812 | Bytes were stored for a batch that a scrub had just discarded, and never freed. | [Fixed](bugs/store/a_refill_of_a_batch_that_has_rotted_since_takes_no_room.md). |
 | 2012726 | A lost append lay beyond a truncation. The status listed it and flushes waited, but the oracle saw no loss, so its operator never looked. | The simulation's mistake, not yet mended. |
 | 2013420 | A write waited for causes that a restore had taken, and timed out 0.2 s after they came back. | The same: the excuse ends with no time to adapt. |
+
+## Runs up to 0.12.0
+
+Each row is the same first 100,000 seeds, after the fixes for the row before. The first four had 12,000 to 20,000 others too.
+
+| Commit | Failures | |
+| --- | ---: | --- |
+| `39c60ec` | 34 | |
+| `9536ccd` | 49 | with new checks of space and leases |
+| `69e0e43` | 22 | |
+| `ed13168` | 15 | |
+| `c91b45e` | 4 | |
+| `a5d98f9` | 2 | |
+| `7b0e71c`, `4cdba0c`, `6364b73` | 0 | |
+
+The last fixes left most traces as they were, so that zero says little about other seeds. Of 50,000 that had no part in them, two failed at
+`7b0e71c`. One was the oracle's error. In the other a name was created twice: a lock's new voters were not told what its holders had written.
+Both are mended, and **new seeds should be expected to fail about as often**.
+
+Many failures were the oracle's, and docs/testing.md lists what it now lets pass. Faults are so dense that 74% of calls may time out. No rule of the history checker holds close-to-open.
+
+At `6ba0434`, 4 of 4,000 new seeds from 1,000,000,000 failed, and none of 3,000 lower ones. At `d43f68d`, about one in 1,500 did. The bugs that were fixed between have their files
+in [bugs](bugs). These are left:
+
+| Seed | What fails |
+| --- | --- |
+| 1000031030 at `6ba0434` | A read times out at a site with room, of a file that [a full site has relayed](bugs/stalls/a_site_with_room_reads_what_a_full_one_has_relayed.md). |
+| 303107 at `d43f68d` | After restores, flushes fail while one node is paused. Not traced. |
+| 303392 at `d43f68d` | A read of a session's own writes times out at a full site. Not traced. |
+| 1000702376 at `1ecec54` | A read times out after flipped bits and faults of links. Not traced. |
+| 1000501534 at `89d1606` | With one stream between two sites 8 s slow, one site's flushes take 6 s or time out. Not traced. |
+| 2012726, 2013420 at `e1157bb` | [Mistakes of the simulation](simulation.md#seeds-of-070). |
+
+At `9f4043a`, 20 of the 50,000 new seeds from 5,000,000 failed. In 11 the oracle counted a batch that its node had discarded, which is mended. These are left:
+
+| Seed | What fails |
+| --- | --- |
+| 5012265, 5019032, 5020874, 5025368 | A call times out. In the two that are partly traced, the site waits, with replaced disks. |
+| 5015888 | Copies stay short after a site is destroyed, probably since the run calls no operator. |
+
+At `a720105d`, none of 300 seeds from 1,000,000,000 failed, and one of 900 from 6,000,000:
+
+| Seed | What fails |
+| --- | --- |
+| 6000584 | A read times out on a destroyed site's bytes, of which the reader's site has no copy, while the third site is cut off. Its disks are small. Partly traced. |
+
+At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four causes were traced, and are mended. These have failed since:
+
+| Seed | What fails |
+| --- | --- |
+| 76 at `a00f0076` | Full sites hold back a late rename, so the floor cannot pass and the check of room fails. Partly traced. |
+| 110 at `a00f0076` | An early session is ended. Not traced. |
+| 723, 1186 at `da1323f7`; 389 at `764812ef` | A hand-off times out. Not traced. |
+| 187, just before `6d108245` | Reads time out after `declare-lost` while a node is down. Partly traced. |
+| 8100368 at `4f951f29` | A read times out. Not traced. |
+
+At `4f8f68ca`, 7 of 3,000 seeds from 11,000,000 failed. Three were wrong answers, and have had fixes. Shortly before `8eaa0ef9`, 3 of 1,000 from 12,000,000 did. These are left, beside one above:
+
+| Seed | What fails |
+| --- | --- |
+| 11000293 | The only older site is destroyed while an added one fills, which then shows nothing. Partly traced. |
+| 11000636 | An index replica asks again and again for a lane whose only holder at the site cannot be heard. Partly traced. |
+| 11002136, 11002912 | The check of room fails. Not traced. |
+| 12000505 | A hand-off times out while a node is unheard, after a retirement. Not traced. |
+
+These ranges were new when they ran:
+
+| Commit | Seeds | Failures |
+| --- | --- | ---: |
+| 0.11.0 with the version raised | 3,000 from 13,000,000 | 6 |
+| `5501449f` | 10,000 from 14,000,000 | 17 |
+| `5501449f` | 5,000 from 1,000,900,000 | 21 |
+| `075c9193` | 15,000 from 15,000,000 | 27 |
+
+At `db370d48`, 86 of 50,000 new seeds from 16,000,000 failed too, two of them in a check of flushes after disks were replaced. In 16036665 a flushed write was declared lost, and in 16039943 no other site had a flush.
+
+Of the 29 that may have been lost data or wrong answers and still failed at `79f33035`, 16 were errors of the oracle or the simulated operator. None lost a flushed write that a file still needed.
+About 35 time-outs, ended sessions and unfreed bytes were never traced, such as 13000115, 13000670 and 15012296.
+
+## Seeds of 0.12.0
+
+At `79f33035`, 44 of 20,000 seeds failed, so a real loss could not be seen among them. Tracing was slow, since about 30 of a trace's 100,000 lines decide a verdict. Shrinking a run would not help:
+a fault that is left out changes every later draw. So a replay now tells its story, and ends with a table of the operations. Each fix moves the traces, so the oracle's changes were tried on that commit's product.
+
+| Of the 44 | Cause |
+| ---: | --- |
+| 14 | A hand-off times out. They pass with two fixes: of [a stopped lane](bugs/seeds/a_lane_goes_on_after_a_reset_on_a_healed_link.md), and of [a snapshot at the last site](bugs/seeds/the_last_site_shows_a_snapshot_while_a_node_is_down.md). Eleven have the second's pattern, and the other three were not traced. |
+| 13 | The oracle, or the simulated operator. Most went by what had ever been stored, and not by what the disks have now. |
+| 5 | False conflicts. |
+| 4 | [New stamps below the floor](bugs/seeds/new_writes_sort_above_the_floor.md). |
+| 4 | One each: [a read lease](bugs/seeds/a_cache_is_never_behind_a_recall_after_a_restore.md), [an old digest](bugs/seeds/an_old_digest_makes_no_site_caught_up.md), [a freed void write](bugs/seeds/a_write_that_two_rewrites_made_void_is_kept.md), and [a write under a quota](bugs/seeds/a_waiting_site_acknowledges_a_write_under_a_quota.md). |
+| 1 | A void write is not listed after a declared loss. The list probably took a rename for undone that the fold did not. |
+| 3 | [Open](open-findings.md#the-simulation). |
+
+Five of the new excuses were at first wider than their facts, and a review narrowed them. One of those narrower checks then failed sound runs, since it took a resent operation for a dropped one.
