@@ -1,4 +1,4 @@
-# xfail
+# xfail sometimes
 """docs/fsspec.md: "Each write is published before it returns, and nothing is cached, so a site's processes see each other's
 writes." After each `flush()` of an append, sessions that are open at the site's other nodes read the file. They must see
 the append. The control reads through fsspec at those nodes."""

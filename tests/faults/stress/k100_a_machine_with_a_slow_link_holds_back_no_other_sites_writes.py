@@ -1,4 +1,4 @@
-# xfail
+# xfail sometimes
 # needs root
 """Each of two sites writes about 5 MB a second. For 20 s, the link of one of Arden's three machines carries about 0.8 MB a second
 of large packets, while small ones pass. Its two neighbours are sound, so each write must show at the other site within 5 s.
