@@ -64,9 +64,9 @@ impl HistoryLimiter {
         self.nodes.get(&node).map(|(length, _)| length).or(self.stored.get(&node)).copied()
     }
 
-    /// The longest of the site's nodes. Nothing ages while that of one is unknown.
+    /// The longest of the site's nodes. Nothing ages until that of one is known.
     fn length(&self, cx: &Context) -> Option<Duration> {
-        cx.members().try_fold(Duration::ZERO, |longest, node| Some(longest.max(self.length_at(node)?)))
+        cx.members().filter_map(|node| self.length_at(node)).max()
     }
 
     fn lengths(&self, cx: &Context) -> Lengths {
