@@ -30,7 +30,7 @@ static SOUND: LazyLock<Snapshot> = LazyLock::new(|| {
 });
 
 fn save_cut(time: u64) -> Job {
-    Job::SaveCut { id: time, cut: Cut { time, ..Cut::default() }.into() }
+    Job::SaveCut { id: time, cut: Cut { time, ..Cut::default() }.into(), seen: Default::default() }
 }
 
 fn reads() -> impl Iterator<Item = Job> {

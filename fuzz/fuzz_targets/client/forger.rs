@@ -204,6 +204,9 @@ impl<'a> Forger<'a> {
         self.keys.push(OrderKey { time, session: 1 });
         Ok(Op {
             part: 0,
+            lead: 0,
+            is_early: false,
+            is_resent: false,
             follows_unchecked: self.pick(16)? == 15,
             vouchers: Vec::new(),
             seq: self.near(self.sent)?,
