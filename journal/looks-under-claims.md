@@ -34,3 +34,31 @@ attributes would give the directory's mode and metadata to the file that was spa
 ## Cost
 
 Reads take no claim. Each write of S3 or fsspec asks its voter group twice, and a condition also asks every node once.
+
+One client made calls with 4 KiB in turn, at three nodes on one machine of 32 cores, whose load was about 50. Each figure is the middle one of three runs' medians, in milliseconds.
+0.12.0 was a release build and the new code a development build, so the differences are upper bounds. The first three rows have no new step, and show what the build alone costs.
+
+| Call | 0.12.0 | With claims |
+| --- | ---: | ---: |
+| A plain put and `publish` | 8.5 | 10.6 |
+| `GetObject` | 4.3 | 4.7 |
+| fsspec's `cat_file` | 1.0 | 1.4 |
+| `PutObject` | 14.5 | 18.6 |
+| `PutObject` with `If-None-Match` | 17.0 | 19.4 |
+| fsspec's `pipe` | 10.7 | 16.9 |
+| `pipe` of 256 files | 25.2 | 40.7 |
+| Python's `create` | 6.4 | 10.4 |
+
+Neither the throughput of a crowd nor a condition at a large site has been measured.
+
+## The test of all pairs
+
+`tests/faults/s3/no_pair_of_writes_destroys_what_neither_replaces.py` pairs 31 calls.
+
+| The calls come | Pairs | Lost bytes in 0.12.0 | Now |
+| --- | ---: | ---: | ---: |
+| in turn | 1,550 | 8 | 0 |
+| at once | 1,050 | 33 | 0 |
+| at two sites in a partition | 754 | 92 | 0 |
+
+That leaves out a creation, an update or a copy onto itself beside a write of which it cannot know. At once with a plain write, 7 of 58 such pairs lost bytes.
