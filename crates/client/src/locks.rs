@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 pub use self::claims::Claim;
 pub(crate) use self::claims::Wants;
 pub use self::looking::Hold;
-pub(crate) use self::trees::Trees;
+pub(crate) use self::trees::{BulkLocks, Trees};
 use crate::port::{self, Calling, Machine, unexpected};
 use crate::{Result, Session};
 

@@ -272,7 +272,12 @@ impl Claims {
         let targets = outputs.iter().map(|output| Ok(&output.get().file.get(py)?.target));
         let targets = targets.collect::<PyResult<Vec<_>>>()?;
         let claim = block(py, Target::claim_all(connection.session(py)?, &targets))?;
-        Ok(Self(Owned::new(Some(claim).into())))
+        Ok(Self(Owned::new(claim.into())))
+    }
+
+    /// False if the files are too many. Each must then claim its own path.
+    fn are_held(&self, py: Python<'_>) -> PyResult<bool> {
+        Ok(self.0.get(py)?.try_lock().is_ok_and(|claim| claim.is_some()))
     }
 
     /// If the files `are_saved`, it fails unless the conditions have held meanwhile.

@@ -77,13 +77,19 @@ impl Target {
         self.put(upload.duplicate().await?, self.session.place(name, purpose).await?, self.occupant).await
     }
 
-    /// Claims the paths of one session's targets, if all their conditions hold.
-    pub async fn claim_all(session: &Session, targets: &[&Self]) -> Result<Claim, Error> {
+    /// Claims the paths of one session's targets, if all their conditions hold. If they are too many, it only tests those.
+    pub async fn claim_all(session: &Session, targets: &[&Self]) -> Result<Option<Claim>, Error> {
         session.await_tree(&Path::default()).await?;
         let wanted = Vec::from_iter(targets.iter().map(|target| target.wanted(target.occupant)));
+        if !Session::can_claim_at_once(&wanted) {
+            for (target, &(name, purpose, _)) in targets.iter().zip(&wanted) {
+                target.check_unchanged(&session.place(name, purpose).await?)?;
+            }
+            return Ok(None);
+        }
         let (claim, places) = session.claim_places(&wanted).await?;
         match targets.iter().zip(&places).try_for_each(|(target, place)| target.check_unchanged(place)) {
-            Ok(()) => Ok(claim),
+            Ok(()) => Ok(Some(claim)),
             Err(error) => Err(claim.give_up(error).await),
         }
     }

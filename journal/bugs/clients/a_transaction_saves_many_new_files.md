@@ -6,6 +6,6 @@
 
 **Cause.** `Target::claim_all` claims every file in mode `"x"` or `"r+"` at once, with the directories above each. Nothing bounds their number.
 
-**Fix.** Open. Not tried. Use smaller transactions, or mode `"w"`. The warnings say that `plait lost` has the bytes.
+**Fix.** Beyond 4,096 names and directories, a transaction tests all its conditions and then claims each file in turn. A rival at that very moment can leave such a one half saved.
 
 **Test.** The case of this name.

@@ -6,6 +6,6 @@
 
 **Cause.** `makedirs` gives such a directory a record, so that it outlasts its files. That is a write.
 
-**Fix.** Open. Not tried. Call `isdir` first.
+**Fix.** For a directory that exists, `makedirs` does without the record if it may not write.
 
 **Test.** The case of this name.

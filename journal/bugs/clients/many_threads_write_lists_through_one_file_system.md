@@ -6,6 +6,6 @@
 
 **Cause.** The threads share a session. Each batch claims up to 256 names and their directories, and nothing bounds the sum. A batch that is refused is written file by file, and those claims can be refused too.
 
-**Fix.** Open. Not tried. Use fewer threads, or `Session.put_many`.
+**Fix.** A session's claims of many names share a budget of 4,096 locks, and wait for their part of it.
 
 **Test.** The case of this name.

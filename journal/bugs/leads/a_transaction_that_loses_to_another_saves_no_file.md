@@ -7,6 +7,7 @@
 **Cause.** Each condition was tested in its own file's commit.
 
 **Fix.** The transaction first claims all its files in mode `"x"` or `"r+"` and tests them. It saves the others without claims of their own, since two transactions could otherwise wait for each other.
+At first one with more such files than a session may lock saved nothing. Beyond 4,096 names it now tests them all, and then claims each in turn, so a rival at that very moment can still leave it half saved.
 
 **Cost.** None.
 

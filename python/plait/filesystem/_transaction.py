@@ -75,14 +75,16 @@ def _conditions_held(files: list[WriteFile]) -> Iterator[None]:
     for file in files:
         if file.has_condition() and file._output:
             outputs[file.session].append(file._output)
-    are_saved = False
+    are_saved, unclaimed = False, set()
     with contextlib.ExitStack() as releasing:
         # In one order, so that no two transactions wait for each other.
         for session in sorted(outputs, key=lambda it: it.container):
             claims = _native.Claims(session._link.connection(), outputs[session])
             releasing.callback(lambda it: it.release(are_saved), claims)
+            if not claims.are_held():
+                unclaimed.add(session)
         for file in files:
-            file.is_one_of_many, file.is_claimed = True, bool(outputs)
+            file.is_one_of_many, file.is_claimed = True, bool(outputs) and file.session not in unclaimed
         yield
         are_saved = True
 

@@ -19,7 +19,7 @@ from .. import _args
 from .._args import Data
 from .._intent import Intent
 from .._saving import closed_on_failure
-from ..errors import InvalidError, _from_errno
+from ..errors import DeniedError, InvalidError, _from_errno
 from ._appends import AppendFile
 from ._base import BATCH, Pair
 from ._compression import wrap_compressors
@@ -186,13 +186,17 @@ class Writes(Reads):
             session._is_known = True  # A container needs no making.
             return
         place, there = session._place(inner, "directory")
-        if exist_ok:
-            session.mkdir(place)
-        elif there:
+        if there and not exist_ok:
             raise _from_errno(errno.EEXIST, path)
-        else:
+        if not exist_ok:
             session._upload(place, _args.attrs("directory"), "refuse").commit(b"")
-        session._link.connection().keep_parents(_args.paths([place, *above_all(place)]))
+        elif not there:
+            session.mkdir(place)
+        # A reader may make sure of a directory too.
+        with contextlib.suppress(DeniedError):
+            session._link.connection().keep_parents(
+                _args.paths([f"{place}/entry".lstrip("/"), place, *above_all(place)])
+            )
         self._settle(session)
 
 

@@ -1,4 +1,3 @@
-# xfail
 """A transaction writes 300 files in mode "x", each below 30 new directories of its own. Nobody else writes, so it must save
 them all. The control uses mode "w"."""
 

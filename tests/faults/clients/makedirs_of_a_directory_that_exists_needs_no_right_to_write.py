@@ -1,4 +1,3 @@
-# xfail
 """A user who may only read calls fsspec's `makedirs` with `exist_ok` on a directory that exists through its file. As on a
 local disk, that must succeed. In the control `mkdir` has made the directory."""
 

@@ -1,4 +1,3 @@
-# xfail sometimes
 """12 threads share a file system, and each gives `pipe` 256 small files, which lie five directories deep. No two have one
 name, so every call must succeed. In the control the threads take turns."""
 

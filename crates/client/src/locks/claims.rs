@@ -137,6 +137,8 @@ pub struct Claim {
     enough: Vec<CutName>,
     is_news: bool,
     passes: Vec<Pass>,
+    /// Its part of the session's [`BulkLocks`](super::BulkLocks).
+    pub(crate) budget: Option<tokio::sync::OwnedSemaphorePermit>,
 }
 
 impl Claim {
@@ -156,6 +158,7 @@ impl Claim {
             enough: Vec::new(),
             is_news: false,
             passes: Vec::new(),
+            budget: None,
         }
     }
 
@@ -252,7 +255,8 @@ impl Session {
     ) -> Result<(Claim, T)> {
         let (deadline, marks) =
             (self.port().now().saturating_add(timeout), self.port().inspect(Machine::marks));
-        let mut claim = Claim { parts: Vec::new(), enough: Vec::new(), is_news: false, passes: Vec::new() };
+        let mut claim =
+            Claim { parts: Vec::new(), enough: Vec::new(), is_news: false, passes: Vec::new(), budget: None };
         let (mut busy, mut attempts) = (None, 0);
         loop {
             let rest = wants.iter().skip(claim.parts.len()).map(|(lock, &span)| Part::new(self, lock, span));

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -14,8 +14,8 @@ use futures::future::BoxFuture;
 use plait_model::CutName;
 use plait_protocol::Now;
 use plait_protocol::session::Notice;
-use plait_protocol::wire::locks::{LEASE, LockKey, LockKind, Span};
-use tokio::sync::Notify;
+use plait_protocol::wire::locks::{LEASE, LockKey, LockKind, MOST_LOCKS, Span};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use super::claims::{Granted, granted};
 use crate::{Result, Session};
@@ -29,6 +29,24 @@ pub(crate) struct Trees {
     uses: Mutex<BTreeMap<LockKey, Use>>,
     answered: Notify,
     moves: AtomicU64,
+    pub bulk: BulkLocks,
+}
+
+/// The locks that a session's claims of many names may have together. That leaves as many for its other calls.
+pub(crate) struct BulkLocks(Arc<Semaphore>);
+
+impl BulkLocks {
+    pub const MOST: usize = MOST_LOCKS / 2;
+
+    pub async fn take(&self, locks: usize) -> OwnedSemaphorePermit {
+        self.0.clone().acquire_many_owned(locks as u32).await.expect("nothing closes it")
+    }
+}
+
+impl Default for BulkLocks {
+    fn default() -> Self {
+        Self(Semaphore::new(Self::MOST).into())
+    }
 }
 
 #[derive(Default)]

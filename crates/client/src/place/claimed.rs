@@ -7,6 +7,7 @@ use plait_model::path::ancestors;
 use plait_protocol::Error;
 
 use super::Purpose;
+use crate::locks::BulkLocks;
 use crate::port::unexpected;
 use crate::walk::{Name, Place};
 use crate::{Claim, Hold, Reader, Result, Session};
@@ -25,13 +26,31 @@ async fn new_dirs(view: &Reader, places: &[Place], purposes: &[Purpose]) -> Resu
     Ok(dirs.into_iter().zip(found).filter(|(_, stat)| stat.is_none()).map(|(dir, _)| dir).collect())
 }
 
+/// How many locks of one kind a claim of these names may take, unless there are links.
+fn locks_for(wanted: &[Wanted<'_>]) -> usize {
+    wanted.iter().flat_map(|&(name, ..)| ancestors(name).chain([name])).collect::<BTreeSet<_>>().len()
+}
+
 impl Session {
+    /// Whether the names are few enough for [`Self::claim_places`].
+    pub fn can_claim_at_once(wanted: &[Wanted<'_>]) -> bool {
+        locks_for(wanted) <= BulkLocks::MOST
+    }
+
     /// Like [`Self::places`], under a claim of the paths. It also claims each directory that the writes would make, so that
     /// nobody gives its name to a file or a link meanwhile.
     pub async fn claim_places(&self, wanted: &[Wanted<'_>]) -> Result<(Claim, Vec<Place>)> {
         let names = wanted.iter().map(|(name, purpose, _)| Name::parse(name, purpose.last()));
         let names = &names.collect::<Result<Vec<_>>>()?;
         let purposes = &Vec::from_iter(wanted.iter().map(|&(_, purpose, _)| purpose));
+        if !Self::can_claim_at_once(wanted) {
+            return Err(Error::Invalid(format!(
+                "one claim may have {} names and directories",
+                BulkLocks::MOST
+            )));
+        }
+        let budget =
+            if wanted.len() > 1 { Some(self.0.trees.bulk.take(locks_for(wanted)).await) } else { None };
         self.await_abandoned().await?;
         // Only a look tells what to claim. The first guess is that there is no link, and that the directories exist.
         let (mut paths, mut dirs) =
@@ -55,9 +74,10 @@ impl Session {
                 }
             };
             match self.claim_for_writes(&Vec::from_iter(holds), &written, look).await {
-                Ok((claim, (places, needed))) => {
+                Ok((mut claim, (places, needed))) => {
                     let found = Vec::from_iter(places.iter().map(|place| place.path.clone()));
                     if (&found, &needed) == (&paths, &dirs) {
+                        claim.budget = budget;
                         return Ok((claim, places));
                     }
                     _ = claim.release_acknowledged().await;
