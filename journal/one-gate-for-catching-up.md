@@ -14,7 +14,8 @@ An answer now says how far its teller has got: caught up, waiting, or waiting on
 | Count only tellers that have caught up | Two sites that lost power together could not recover each other. |
 | **A site with data goes on at once after a teller that has caught up. Otherwise the rest get 3 s. An empty site also waits for each that it hears.** | Chosen. |
 
-Empty tellers alone are not enough for an empty site while a site is silent. The exception is a topology that has never changed: two wiped sites beside a dead third look just like a new cluster whose third site is not installed yet.
+In a placement, empty tellers alone are not enough for an empty site while a site is silent. In the default zone they are: two wiped sites beside a dead third look just like a new cluster whose third site is not installed yet.
+**A wrong guess** was that a version above 1 tells those apart. A new cluster whose topology had been edited once then served nothing until all its sites ran.
 
 ## What a vouch replaces
 
@@ -25,7 +26,8 @@ Only the answers. The wait for a superseded cut's batches stays. A cut that take
 | Publish it | The other sites then take its renames without their bytes. That was the bug. |
 | Always count it as superseded | If batches of it are on no disk, the new cut stops short of it, and the site denies files that it has published. |
 | Always refuse the vouch | A full site holds records without bytes, and could not be vouched for after a power cut. |
-| **Superseded if the site has all the records, and refused otherwise** | Chosen. |
+| Superseded if the site has all the records, and refused otherwise | Built, and undone. After a true vouch a full site showed 63 of its 82 files. |
+| **Published if the site has all the records, and refused otherwise** | Chosen. A false vouch for a full site's old disks, or beside absent nodes, can still publish a rename without its bytes. |
 
 ## The policy
 

@@ -6,7 +6,7 @@
 
 **Cause.** The vouch skipped the judgement of the disks' cut, so the site published that, and the other site took it over.
 
-**Fix.** A suspect cut counts as superseded under a vouch, and the vouch is refused if batches of it are on no disk. [The design](../../one-gate-for-catching-up.md).
+**Fix.** The vouch is refused if batches of the disks' cut are on no disk. [The design](../../one-gate-for-catching-up.md).
 
 **Cost.** Such a site waits for another, or for the others to be retired.
 

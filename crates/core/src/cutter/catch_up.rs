@@ -38,6 +38,12 @@ struct Question {
     since: Now,
 }
 
+/// Whether some site must have served before. A placement does so at once, but a cluster's topology can change before any
+/// of its nodes is installed.
+fn has_begun(cx: &Context) -> bool {
+    cx.zone().is_placed() && cx.topology().version > 1
+}
+
 impl Question {
     /// The first answer may come from a site that knows no more than this one.
     fn is_answered(&self, cx: &Context, sites: &Sites, is_empty: bool) -> bool {
@@ -46,7 +52,7 @@ impl Question {
             return true;
         }
         // Sites that start for the first time have nothing but each other.
-        let has_a_teller = self.best > Teller::Empty || cx.topology().version == 1;
+        let has_a_teller = self.best > Teller::Empty || !has_begun(cx);
         let has_waited = cx.now() > self.since + ANSWERS_COME_IN;
         !self.answers.is_empty()
             && match is_empty {
@@ -158,7 +164,7 @@ impl CatchUp {
         sites: &Sites,
         cut: &Cut,
     ) -> Option<Waiting> {
-        let may_be_added = quorum.with_data == 0 && cx.topology().version > 1 && !self.has_a_past;
+        let may_be_added = quorum.with_data == 0 && has_begun(cx) && !self.has_a_past;
         if !may_be_added || cx.other_sites().next().is_none() {
             return None;
         }

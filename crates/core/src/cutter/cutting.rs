@@ -88,23 +88,20 @@ impl Cutter {
         self.phase = Phase::Storing(Storing::new(cx, quorum.voters));
     }
 
-    /// An operator cannot know whether a suspect cut names freed bytes. So it counts as superseded, unless another site's
-    /// answer is there to judge it by. Its renames then wait for their bytes.
-    fn weigh_vouch(&mut self, cx: &Context, quorum: &Quorum) -> Vouch {
+    /// Disks that lack batches of their own cut are not current, and that cut may name freed bytes. Only another site's
+    /// answer can judge it. A full site's disks lack only bytes.
+    fn weigh_vouch(&self, cx: &Context, quorum: &Quorum) -> Vouch {
         let is_given = self.roster.reports_to(self.round).any(|(_, report)| report.is_vouched);
         let was_refuted = self.catch_up.waiting == Some(Waiting::ForLostBatches);
         let is_suspect = (is_given || was_refuted)
             && self.is_base_tentative
             && superseded::is_suspect(cx, &self.roster, quorum, &self.base);
-        if is_suspect && self.catch_up.told_at.is_some() {
-            return Vouch::None;
-        } else if is_suspect && superseded::lacks_batches(cx, &self.roster, &self.base) {
-            return Vouch::Refuted;
-        } else if is_suspect && is_given {
-            self.superseded.add(&self.base);
-            self.start_over();
+        match () {
+            () if is_suspect && self.catch_up.told_at.is_some() => Vouch::None,
+            () if is_suspect && superseded::lacks_batches(cx, &self.roster, &self.base) => Vouch::Refuted,
+            () if is_given => Vouch::Given,
+            () => Vouch::None,
         }
-        if is_given { Vouch::Given } else { Vouch::None }
     }
 
     /// Has the disks' cuts judged by what the site is known to have published, if they may be superseded. Whether that

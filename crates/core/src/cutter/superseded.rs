@@ -44,15 +44,11 @@ pub fn lacks_batches(cx: &Context, roster: &Roster, cut: &Cut) -> bool {
 }
 
 impl Superseded {
-    pub fn add(&mut self, stored: &Cut) {
-        Arc::make_mut(self.cut.get_or_insert_default()).join(stored);
-    }
-
     /// Takes in the `stored` cut if the `later` one has superseded it. Whether it did.
     pub fn judge(&mut self, cx: &Context, stored: &Cut, later: &Cut) -> bool {
         let is_superseded = is_superseded(stored, later, &cx.floor().pledge.prepared_floor);
         if is_superseded {
-            self.add(stored);
+            Arc::make_mut(self.cut.get_or_insert_default()).join(stored);
         }
         is_superseded
     }
