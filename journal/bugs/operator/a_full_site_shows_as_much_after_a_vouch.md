@@ -9,6 +9,6 @@ the one with room. The last release shows the same files as before.
 **Cause.** By the code, a full site's cut is suspect, since it takes batches whose bytes the site lacks. `weigh_vouch` then counts it as
 superseded and starts over, and only another site can bring those batches back into the cut.
 
-**Fix.** Open. Not tried. Do not vouch for a full site.
+**Fix.** A vouched site keeps its cut if it has all the records. [The design](../../one-gate-for-catching-up.md).
 
 **Test.** tests/faults/operator/a_full_site_shows_as_much_after_a_vouch.py

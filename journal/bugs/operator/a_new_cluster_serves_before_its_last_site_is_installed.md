@@ -8,6 +8,6 @@ and not in the one without the change. The last release serves.
 
 **Cause.** `Question::is_answered` and `holdup_despite_vouch` take any version of the topology above 1 for a sign that the cluster has a past.
 
-**Fix.** Open. Not tried. Change the topology only once a site serves.
+**Fix.** Only a placement takes a changed topology for a sign that some site has served. [The design](../../one-gate-for-catching-up.md).
 
 **Test.** tests/faults/operator/a_new_cluster_serves_before_its_last_site_is_installed.py

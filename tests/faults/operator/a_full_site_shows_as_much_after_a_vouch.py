@@ -1,4 +1,3 @@
-# xfail
 """Arden is full, and shows a rename, a delete and a new file of Brisk's. It is cut off and restarts on its own disks, and the
 operator vouches for them, which is true. Arden must show what it showed before. Variant: `control` (Arden has room)."""
 

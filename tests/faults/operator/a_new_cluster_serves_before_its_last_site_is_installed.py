@@ -1,4 +1,3 @@
-# xfail
 """A new cluster has three sites, and Corvel's machines have not arrived. `plait grow` adds a forgotten node before any has
 started. Arden and Brisk then start for the first time. They must serve, at the latest once the operator has vouched for
 them. Variant: `control` (no `grow`)."""
