@@ -8,7 +8,8 @@ its top say how to run it:
     # also: ARGUMENTS        one more run, with arguments; a mark may follow, after a semicolon
     # needs root
 
-A mark never excuses an experiment that did not run. A file whose name begins with `_` is shared by a folder.
+A mark never excuses an experiment that did not run. A marked case exits with 3 if it has missed its trigger.
+A file whose name begins with `_` is shared by a folder.
 `./test.sh quick` leaves out the cases in tests/faults/slow.txt.
 """
 
@@ -53,7 +54,7 @@ RUNS = [it for case in sorted(FOLDER.glob("*/[!_]*.py")) for it in runs(case)]
 
 # The slow ones start first, so that no worker is left with one at the end.
 @pytest.mark.parametrize("case, arguments", sorted(RUNS, key=lambda it: it.id not in SLOW))
-def test_case(case, arguments, tmp_path):
+def test_case(case, arguments, tmp_path, request):
     # A file and not a pipe, which a process that the case leaves behind would keep open.
     with (tmp_path / "output").open("w+", errors="replace") as output:
         process = subprocess.Popen(
@@ -73,4 +74,6 @@ def test_case(case, arguments, tmp_path):
     print(said)
     if code == 1 and (verdicts := [line for line in said.splitlines() if line.startswith("expected ")]):
         raise BrokenPromiseError(verdicts[-1])
+    if code == 3 and request.node.get_closest_marker("xfail"):
+        pytest.skip("the case missed its trigger")
     assert code == 0, "the experiment did not run"

@@ -12,7 +12,7 @@ import shutil
 import sys
 import time
 
-from rig import CLUSTER, A, at, attempt, check, dev, kill, run, start, up, verdict
+from rig import CLUSTER, A, at, attempt, check, dev, kill, leave, run, start, up, verdict
 
 COUNT, TWO = 12, "two-sites" in sys.argv
 
@@ -52,7 +52,10 @@ for k in range(COUNT):
 if TWO:
     with at("brisk") as user:
         user.delete("drafts", recursive=True)
-        at().wait_for(user.token(), timeout=10)
+        try:
+            at().wait_for(user.token(), timeout=10)
+        except TimeoutError:
+            leave(3, "the delete did not get through")
 else:
     time.sleep(6)
 kill(*A)
