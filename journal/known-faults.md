@@ -72,6 +72,19 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K152 | Anyone can dismiss or read another's lost writes | The client now refuses the dismissal. Nodes do not check it, and reading is unchanged |
 | K153 to K155, K169, K174, K175 | Needless errors, and bytes that stay | Not tried |
 
+## Unfinished fixes
+
+| Patch | State |
+| --- | --- |
+| [K29, K56 and K57](unfinished/held-up-renames.patch) | Their cases pass. Two scripts of the simulator, `a_rename_that_is_held_up_past_its_claim_*`, expect the old outcome and fail. |
+| [False conflicts of resent writes](unfinished/resent-conflicts.patch) | It has a test in the index. No range of seeds has run with it. |
+
+## Checks that are too loose
+
+- The oracle excuses freeing any unshown write at a path once a dismissal of that path was sent. It should name the dismissed writes.
+- The oracle lets a follower that starts over give the whole file, so it cannot see repeated lines.
+- No test checks that one site keeps its history when another's gives way.
+
 ## Found since by reading, with no test
 
 - A follower that is busy skips a file which was rewritten or deleted between two of its looks.
