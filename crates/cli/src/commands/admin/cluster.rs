@@ -65,7 +65,11 @@ impl Cluster {
             cluster.prepare(Topology { version: written.version + 1, ..running })?;
             cluster.reach().await?;
             cluster.install(cluster.written().clone()).await?;
+        } else {
+            return Ok(cluster);
         }
+        let installed = cluster.written().clone();
+        cluster.sites.iter_mut().for_each(|site| site.topology.clone_from(&installed));
         Ok(cluster)
     }
 
