@@ -44,8 +44,26 @@ impl Source<'_> {
         }
     }
 
-    /// The text of one of its entries, if that is a link.
+    /// Whether one of its entries leads to something in it, which the copy then brings along.
+    async fn holds_end_of(&self, name: &LocalPath) -> Result<bool> {
+        match *self {
+            Source::Local(root) => {
+                let real = tokio::fs::canonicalize(root).await.map_err(Error::at(root))?;
+                Ok(tokio::fs::canonicalize(root.join(name)).await.is_ok_and(|end| end.starts_with(real)))
+            }
+            Source::Remote(view, top) => {
+                let path = top.join(name.as_os_str().as_bytes()).map_err(plait_client::Error::from)?;
+                let end = view.through_link(view.stat(path).await?).await?;
+                Ok(end.kind != Kind::Symlink && (end.path == *top || end.path.below(top).is_some()))
+            }
+        }
+    }
+
+    /// The text of one of its entries, if that is a link that leads out of it or nowhere.
     async fn link_text(&self, name: &LocalPath) -> Result<Option<Bytes>> {
+        if self.holds_end_of(name).await? {
+            return Ok(None);
+        }
         match *self {
             Source::Local(root) => match tokio::fs::read_link(root.join(name)).await {
                 Ok(text) => Ok(Some(text.into_os_string().into_vec().into())),

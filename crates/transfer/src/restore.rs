@@ -2,7 +2,7 @@
 //!
 //! A first look at a path only spares needless copying. What decides is the look under the path's claim, once the bytes are at hand.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Mutex;
 
 use futures::{StreamExt, TryStreamExt, future};
@@ -103,7 +103,7 @@ impl Restoring<'_> {
             (self.past.stat_many(above.clone()).await?, self.session.latest().stat_many(above).await?);
         let has_record =
             |dir: &Option<Stat>| dir.as_ref().is_some_and(|dir| dir.is_dir() && dir.last.is_some());
-        let lost = then.into_iter().zip(now).filter(|(then, now)| has_record(then) && !has_record(now));
+        let lost = then.into_iter().zip(now).filter(|(then, now)| has_record(then) && now.is_none());
         let mut dirs: Vec<_> = lost.filter_map(|(then, _)| then).collect();
         self.past.add_entry_times(&mut dirs).await?;
         self.copy(Work::Batch(dirs)).await
@@ -211,21 +211,41 @@ impl Restoring<'_> {
     }
 
     async fn copy(&self, work: Work<Stat>) -> Result<()> {
-        let (files, uploads) = self.stage(work).await?;
-        if files.is_empty() {
-            return Ok(());
+        let (mut files, mut uploads) = self.stage(work).await?;
+        let depth = files.iter().map(|file| ancestors(file.path.as_bytes()).count()).max().unwrap_or(0);
+        while !files.is_empty() {
+            let count = (CLAIMS / (depth + 1)).clamp(1, files.len());
+            let (claim, _room) = self.claim(&files[..count]).await?;
+            let outcome = self.commit(files.drain(..count).collect(), uploads.drain(..count).collect()).await;
+            release(claim, outcome).await?;
         }
-        let (claim, _room) = self.claim(&files).await?;
-        let outcome = self.commit(files, uploads).await;
-        release(claim, outcome).await
+        Ok(())
+    }
+
+    /// The paths of those that another restore has brought back meanwhile.
+    async fn back_already(
+        &self,
+        files: &[Stat],
+        occupants: &[Result<Option<Stat>>],
+    ) -> Result<HashSet<Path>> {
+        let mut alike = Vec::new();
+        for (old, now) in files.iter().zip(occupants) {
+            alike.extend(matches!(now, Ok(Some(now)) if is_alike(old, now)).then(|| old.clone()));
+        }
+        let mut paths: HashSet<_> = alike.iter().map(|old| old.path.clone()).collect();
+        for old in compare::differing(self.past, &self.session.latest(), alike).await? {
+            paths.remove(&old.path);
+        }
+        Ok(paths)
     }
 
     /// The caller has claimed the paths.
     async fn commit(&self, files: Vec<Stat>, uploads: Vec<Upload>) -> Result<()> {
         let (occupants, mut queued) = (self.occupants(&files).await?, Vec::new());
+        let back = self.back_already(&files, &occupants).await?;
         for ((old, upload), now) in files.into_iter().zip(uploads).zip(occupants) {
             let seen = now.as_ref().ok().cloned().flatten();
-            if !self.admits(&old, now)? {
+            if back.contains(&old.path) || !self.admits(&old, now)? {
                 continue;
             } else if old.is_dir() {
                 queued.push(start_dir(&self.session, &old.path, old.attrs(), seen.as_ref()).await?);
@@ -252,7 +272,9 @@ impl Restoring<'_> {
             let mut occupants = self.occupants(&ends).await?;
             if !matches!(occupants.remove(0), Ok(Some(now)) if is_as_restored(&now)) {
                 return Ok(false);
-            } else if !self.admits(name, occupants.remove(0))? {
+            }
+            let is_back = !self.back_already(&ends[1..], &occupants).await?.is_empty();
+            if is_back || !self.admits(name, occupants.remove(0))? {
                 return Ok(true);
             }
             match self.session.link_checked(&first.path, &name.path, check).await {

@@ -6,6 +6,8 @@
 
 **Cause.** `delete_remote` and `check_local_dirs` follow the new link through the old target. That passes through `lib64`, a link which the same copy replaces.
 
-**Fix.** Open. Not tried. Remove the old link first.
+**Fix.** The check before the deletes passes over a link that ends inside the source, since the copy brings that along.
+
+**Cost.** None.
 
 **Test.** The case of this name.

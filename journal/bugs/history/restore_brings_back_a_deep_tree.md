@@ -6,6 +6,8 @@
 
 **Cause.** A batch of 256 files claims all directories above them at once. `claim` counts at most 2,048 of those, and does not divide the batch.
 
-**Fix.** Open. Not tried. Restore the subdirectories one by one.
+**Fix.** A batch is claimed in parts, which get smaller as its paths get deeper.
+
+**Cost.** None.
 
 **Test.** The case of this name.

@@ -6,6 +6,8 @@
 
 **Cause.** `make_parents` takes a directory for missing if it has no record, though files below it make it exist.
 
-**Fix.** Open. Not tried. Copy the file back with `cp --at`.
+**Fix.** Only a parent that does not exist at all is restored.
+
+**Cost.** None.
 
 **Test.** The case of this name.

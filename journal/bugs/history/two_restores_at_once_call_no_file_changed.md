@@ -6,6 +6,8 @@
 
 **Cause.** Only the first look compares attributes and bytes. Under the claim, `admits` counts any file at the path as changed.
 
-**Fix.** Open. Not tried. Run it once more for the true count.
+**Fix.** The look under the claim compares attributes and bytes too.
+
+**Cost.** None.
 
 **Test.** The case of this name.

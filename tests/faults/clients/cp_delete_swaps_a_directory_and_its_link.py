@@ -1,4 +1,3 @@
-# xfail
 """`cp -r --delete` must make a copy where a directory and a link to it have changed places since the last one.
 
 In the control the old tree has no link.

@@ -1,4 +1,3 @@
-# xfail
 """`restore` must bring back files that each lie below 33 directories of their own. In the control those are 3."""
 
 import datetime

@@ -1,4 +1,3 @@
-# xfail
 """Restoring one file must neither open nor backdate a directory above it that is in use again.
 
 The control restores a file of another directory.

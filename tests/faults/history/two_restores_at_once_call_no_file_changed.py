@@ -1,4 +1,3 @@
-# xfail sometimes
 """Two restores of one tree at once must not say that files have changed. The control runs one after the other."""
 
 import datetime
