@@ -82,7 +82,28 @@ class Reference(LocalFileSystem):
             and old.resolve() == _parent_resolved(path2)
         ):
             raise shutil.Error("a link onto its target")
+        # Before Python 3.11.8, `shutil.move` takes a link and the directory that it leads to for one file.
+        if (
+            old.is_symlink()
+            and old != Path(path2)
+            and os.path.isdir(path2)
+            and old.resolve() == Path(path2).resolve()
+        ):
+            if os.path.lexists(new := Path(path2, old.name)):
+                raise FileExistsError(new)
+            old.rename(new)
+            return
         super().mv(path1, path2)
+
+    def copy(self, path1, path2, **options):
+        """A list is copied in its order, so of two files with one name the last stays."""
+        super().copy(path1, path2, **options)
+        if (
+            isinstance(path1, list)
+            and len({Path(it).name for it in path1}) == 1
+            and all(map(os.path.isfile, path1))
+        ):
+            super().copy(path1[-1:], path2, **options)
 
     def cp_file(self, path1, path2, **options):
         """A copy of a file onto itself changes nothing, and is no error."""
