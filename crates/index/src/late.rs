@@ -189,7 +189,7 @@ pub fn fate(
         if !all.is_empty() {
             return Ok(Fate::Renamed);
         }
-        let is_deleted = has_record(reader, name, &[Verb::Delete], born..NEVER, decided_by)?;
+        let is_deleted = has_record_that(reader, name, is_removal, born..NEVER, decided_by)?;
         return Ok(if is_deleted { Fate::Deleted } else { Fate::Stays });
     };
     if all.iter().any(|rename| rename.took(born) && rename.mask.hides(write)) {
@@ -197,6 +197,15 @@ pub fn fate(
     }
     // The others have moved later files.
     Ok(if all.iter().any(|rename| rename.began <= born) { Fate::Renamed } else { Fate::Stays })
+}
+
+/// A delete, or a removal of only what its writer had seen, as `rmdir` makes. One that names no key is a directory's arrival.
+fn is_removal(value: &[u8]) -> bool {
+    let change = || value.get(1..).and_then(|change| stored::decode(change).ok());
+    match record::verb(value) {
+        Some(Verb::MovedAway) => matches!(change(), Some(Change::MovedAway(it)) if it != Default::default()),
+        verb => verb == Some(Verb::Delete),
+    }
 }
 
 /// Whether the view has such a record between these two keys.
@@ -207,16 +216,24 @@ pub fn has_record(
     keys: Range<OrderKey>,
     decided_by: &mut Vec<Position>,
 ) -> Result<bool> {
+    let counts = |value: &[u8]| record::verb(value).is_some_and(|it| verbs.contains(&it));
+    has_record_that(reader, name, counts, keys, decided_by)
+}
+
+fn has_record_that(
+    reader: Reader,
+    name: &[u8],
+    counts: impl Fn(&[u8]) -> bool,
+    keys: Range<OrderKey>,
+    decided_by: &mut Vec<Position>,
+) -> Result<bool> {
     let mut cursor = Cursor::name(reader.table, name)?;
     while let Some((row, value)) = cursor.row() {
         if key::is_record(row) {
             let (key, position) = key::parse_record(row)?;
             if key <= keys.start {
                 break;
-            } else if key < keys.end
-                && record::verb(value).is_some_and(|it| verbs.contains(&it))
-                && reader.sight.has(position)
-            {
+            } else if key < keys.end && counts(value) && reader.sight.has(position) {
                 decided_by.push(position);
                 return Ok(true);
             }
