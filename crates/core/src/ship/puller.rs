@@ -271,6 +271,8 @@ impl Puller {
         if !fresh.is_empty() {
             self.rests = 0;
             self.tried.clear();
+            // This stream has drawn level. Two at one speed overtake each other now and then, which would keep both for good.
+            self.predecessor = None;
         }
         fresh
     }
