@@ -35,7 +35,8 @@ fn amendment_in_words(new: &Policy, old: &Policy) -> String {
         let (bytes, files) = (limit(setting.quota.bytes), limit(setting.quota.files));
         format!("set the quota of {container} to {bytes} bytes and {files} files")
     });
-    let logs = new.admitted.difference(&old.admitted).map(|(lane, log)| format!("admit log {lane}:{log}"));
+    // Also one that another node has just passed on: the command asks all nodes at once.
+    let logs = new.admitted.iter().map(|(lane, log)| format!("admit log {lane}:{log}"));
     let former = Policy { former_keys: new.former_keys.clone(), ..Policy::default() };
     let former = (!old.includes(&former)).then(|| "list former keys for clients".into());
     let history = new.acts_since(old).filter_map(|act| match act {
