@@ -95,7 +95,9 @@ check("with slow present nodes", seen == [b"present"] * 12, set(map(repr, seen))
 
 
 def outlast(_):
-    session = plait.connect(file, "c")
+    session = attempt(lambda: plait.connect(file, "c"))
+    if isinstance(session, Exception):
+        return seen.append(session)
     first = attempt(lambda: session.get("f"))
     time.sleep(0 if first == b"present" else 2)
     seen.append(attempt(lambda: session.get("f")))
