@@ -28,6 +28,30 @@ def write():
     at(timeout=60).put_many((f"out/{number}", os.urandom(64_000)) for number in range(120))
 
 
+def stop_in_a_large_sync():
+    """Each stopped node's file and its synced length, or None if this write gave no such moment."""
+    (writer := forks.Process(target=write)).start()
+    seen, unsynced, deadline = {node: (now(), sizes(node)) for node in nodes}, {}, now() + 20
+    while len(unsynced) < 2 and now() < deadline and writer.is_alive():
+        for node in set(nodes) - set(unsynced):
+            (then, before), seen[node] = seen[node], (now(), sizes(node))
+            for path, size in seen[node][1].items():
+                if size > before.get(path, 0) + (2 << 20):
+                    os.kill(pid_of(node), signal.SIGSTOP)
+                    if now() < then + 0.3:
+                        unsynced[node] = (path, before.get(path, 0))
+                    else:  # The sync may have ended.
+                        os.kill(pid_of(node), signal.SIGCONT)
+        time.sleep(0.05)
+    if len(unsynced) == 2:
+        writer.kill()
+        return unsynced
+    for node in nodes:
+        os.kill(pid_of(node), signal.SIGCONT)
+    writer.join()
+    return None
+
+
 # Each sync takes 0.3 s, so batches gather behind it. Once three lie unsynced on both disks, the power goes.
 hold = ["-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=300ms"]
 tracers = [
@@ -35,19 +59,9 @@ tracers = [
     for node in nodes
 ]
 time.sleep(1)
-(writer := forks.Process(target=write)).start()
-seen, unsynced, deadline = {node: (now(), sizes(node)) for node in nodes}, {}, now() + 20
-while len(unsynced) < 2:
+deadline = now() + 120
+while not (unsynced := stop_in_a_large_sync()):
     assert now() < deadline, "no large sync was seen"
-    for node in set(nodes) - set(unsynced):
-        (then, before), seen[node] = seen[node], (now(), sizes(node))
-        for path, size in seen[node][1].items():
-            if size > before.get(path, 0) + (2 << 20):
-                os.kill(pid_of(node), signal.SIGSTOP)
-                assert now() < then + 0.3, "the sync may have ended"
-                unsynced[node] = (path, before.get(path, 0))
-    time.sleep(0.05)
-writer.kill()
 for node in nodes:
     os.kill(pid_of(node), signal.SIGKILL)
 for tracer in tracers:
