@@ -19,7 +19,7 @@ def up(bad, tries=1):
         command, env = ["unshare", "-nm", sys.executable, *sys.argv], {**os.environ, "PLAIT_CASE_INSIDE": "1"}
         leave(next(filter(None, (spawn(command, env=env).wait() for _ in range(tries))), 0))
     hosts = {
-        f"{site}-{k}": f"10.77.{s}.{k + 1}" for s, site in enumerate(("arden", "brisk")) for k in range(3)
+        f"{site}-{k}": f"192.0.2.{s + 1}{k}" for s, site in enumerate(("arden", "brisk")) for k in range(3)
     }
     holder = spawn(["unshare", "-n", "sh", "-c", "echo; exec sleep 900"], stdout=subprocess.PIPE)
     holder.stdout.readline()
@@ -29,14 +29,14 @@ def up(bad, tries=1):
         f"link add name wire type veth peer name wire netns {holder.pid}",
         "link set wire up",
     ]
-    here += [f"addr add {host}/16 dev wire" for node, host in hosts.items() if node != bad]
+    here += [f"addr add {host}/24 dev wire" for node, host in hosts.items() if node != bad]
     run("ip", "-batch", "-", input="\n".join(here), check=True)
     run(
         *_machine,
         "ip",
         "-batch",
         "-",
-        input=f"link set lo up\nlink set wire up\naddr add {hosts[bad]}/16 dev wire",
+        input=f"link set lo up\nlink set wire up\naddr add {hosts[bad]}/24 dev wire",
         check=True,
     )
     addresses = {node: f"{host}:{port}" for port, (node, host) in enumerate(hosts.items(), 7400)}
