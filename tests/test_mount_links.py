@@ -194,14 +194,10 @@ def test_a_link_catches_up_with_a_writer_that_could_not_know_of_it(
     # A child that began later would close its copy of the descriptor, and so save the write itself.
     with (
         subprocess.Popen(["sh", "-e"], cwd=other, stdin=subprocess.PIPE, text=True) as shell,
-        mounted(
-            cluster, "arden", container, tmp_path / "mine", code=0 if then == "touch b" else mock.ANY
-        ) as mine,
+        mounted(cluster, "arden", container, tmp_path / "mine") as mine,
     ):
         (mine / "a").write_text("old and long")
-        # The close fails if the name has gone, unless the mount has noticed the link in time.
-        closing = contextlib.nullcontext() if then == "touch b" else contextlib.suppress(OSError)
-        with closing, opened(mine / "a", os.O_WRONLY) as file:
+        with opened(mine / "a", os.O_WRONLY) as file:
             os.link(other / "a", other / "b")
             os.write(file, b"new")
             os.getxattr(other, f"user.plait.after.{os.getxattr(mine, 'user.plait.token').decode()}")
