@@ -284,6 +284,7 @@ def test_a_cap_and_a_space_limit_hold_for_all_containers_together(new_cluster):
     # Writes end once two nodes have only their reserve of an eighth left. The third may hold nothing.
     eventually(lambda: held()[1] > 0.8 * limit, "two nodes to be full")
     assert held()[2] <= limit
+    assert 2 * written * (64 << 10) > 0.9 * sum(held()), "the nodes count more than two copies"
     began, before = time.monotonic(), sent()
     eventually(lambda: sent() - before > 8 * rate)
     assert time.monotonic() - began > 6
