@@ -1,7 +1,9 @@
+# also: unaided; xfail
 """Arden restarts while it is cut off, so it waits. Kim, whose credentials are valid, replaces a file there, and
 the write is acknowledged. Seconds later she is revoked by a command that reaches only Brisk, since Arden is down
 again. Nothing tells that her write came first. So once the sites meet, it must show or be listed, and then show when
-the operator admits it, while she stays revoked. With `control` the command reaches Arden, and it shows by itself."""
+the operator admits it, while she stays revoked. With `control` the command reaches Arden, and it shows by itself.
+With `unaided` nobody admits it."""
 
 import sys
 import time
@@ -27,7 +29,7 @@ run("plait", "admin", "revoke", CLUSTER, "kim")
 start(*A[:2])
 dev("heal")
 time.sleep(6)
-if "control" not in sys.argv:
+if not {"control", "unaided"} & set(sys.argv):
     (log,) = at("brisk").status()["unshown"]
     name = f"{log['lane']}:{log['log']}"
     listing = run("plait", "status").stdout
