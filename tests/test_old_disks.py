@@ -98,7 +98,7 @@ def bring_one_back_after_freeing(cluster, holders):
     cluster.dev("up")
 
 
-def test_an_old_disks_rename_does_not_hide_a_file_behind_freed_bytes(new_cluster):
+def test_an_old_disks_copy_does_not_hide_a_file_behind_freed_bytes(new_cluster):
     cluster = new_cluster(*TWO_SITES, "--nodes=4", "--shards=1")
     with cluster.connect("brisk") as brisk:
         brisk.put_many({"f": DATA, "g": b"good"})
@@ -115,7 +115,7 @@ def test_an_old_disks_rename_does_not_hide_a_file_behind_freed_bytes(new_cluster
         assert cluster.connect(site).get("g") in (b"good", DATA)
 
 
-def test_a_write_behind_such_a_rename_shows_once_the_freed_bytes_are_declared_lost(new_cluster):
+def test_a_write_behind_such_a_copy_shows_once_the_freed_bytes_are_declared_lost(new_cluster):
     cluster = new_cluster(*TWO_SITES, "--nodes=4", "--shards=1")
     holders, others = cluster.nodes("arden")[:2], cluster.nodes("arden")[2:]
     arden = cluster.connect("arden")

@@ -9,5 +9,5 @@ search had ended.
 
 **Fix.** It asks again for up to 5 s, as `remove` and `retire` do. A refusal for a copy that does exist now takes that long.
 
-**Test.** `test_a_write_behind_such_a_rename_shows_once_the_freed_bytes_are_declared_lost`, which failed 3 of 192 runs without the
+**Test.** `test_a_write_behind_such_a_copy_shows_once_the_freed_bytes_are_declared_lost`, which failed 3 of 192 runs without the
 fix.

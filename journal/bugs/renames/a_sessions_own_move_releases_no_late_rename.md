@@ -14,5 +14,5 @@ yet to sweep.
 bits make the log wait for an operator, which is the safe side. Dropping the exception altogether was tried first, and kept a
 reader's write hidden that the simulator expects to show. Bytes are listed only once every node that is up has checked its copies.
 
-**Test.** `test_a_write_behind_such_a_rename_shows_once_the_freed_bytes_are_declared_lost` in that file, which then passed 21 of
+**Test.** `test_a_write_behind_such_a_copy_shows_once_the_freed_bytes_are_declared_lost` in that file, which then passed 21 of
 21 runs.
