@@ -8,8 +8,8 @@ its top say how to run it:
     # also: ARGUMENTS        one more run, with arguments; a mark may follow, after a semicolon
     # needs root
 
-A mark never excuses an experiment that did not run. A case that may miss its bug exits with 3 if it has missed
-its trigger. A file whose name begins with `_` is shared by a folder.
+A mark never excuses an experiment that did not run. A case that may miss its bug exits with 3 if it has
+missed its trigger. A file whose name begins with `_` is shared by a folder.
 `./test.sh quick` leaves out the cases in tests/faults/slow.txt.
 """
 
@@ -63,8 +63,8 @@ def test_case(case, arguments, tmp_path, request):
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
-            # Linux shares the processors among sessions, and each node has its own. In one session, all cases'
-            # clients together would get no more than one node.
+            # Linux shares the processors among sessions, and each node has its own. In one session, all
+            # cases' clients together would get no more than one node.
             start_new_session=True,
         )
         try:
