@@ -6,6 +6,6 @@
 
 **Cause.** Both pair their names up from fsspec listings, and ask what each name is. That gives the directory, so `cp_file` and `_download` only make one. Neither asks whether it hides a file.
 
-**Fix.** Open. Not tried. Copy such a tree with `plait cp -r`.
+**Fix.** Open. Not tried. Use `plait cp -r`, which copies the file or fails.
 
 **Test.** The case of this name.
