@@ -80,6 +80,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Other sites keep their second copies eager](second-copies.md)
 - [Pace syncs and messages by load, and give links a wide first window](pacing.md)
 - [Placement: one more instance of the protocol for each set of sites](placement.md)
+- [Promises that had become weaker, and pages that disagreed](promises.md)
 - [Python files that seek](python-files-that-seek.md)
 - [Read leases](read-leases.md)
 - [Reads go through the home node, which takes a shortcut when it can](read-path.md)
