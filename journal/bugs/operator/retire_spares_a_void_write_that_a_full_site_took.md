@@ -16,3 +16,12 @@ without its data never seeks them. `Holdings::copies` in `crates/model/src/statu
 **Cost.** Those bytes cross the link once more.
 
 **Test.** `tests/faults/operator/retire_spares_a_void_write_that_a_full_site_took.py`.
+
+## The first fix was not whole
+
+The case then failed in CI, and in 2 of 4 runs that shared one core. A sweep on a full disk forgot that it lacked the archived bytes, so the batch passed for a whole copy until
+some later sweep listed that region again. A holder now goes on lacking them while it is full. What it gave up as history, within its site, it still seeks everywhere for `plait lost`.
+`remove` goes by the same count as `retire`.
+
+Three triggers that aimed at the later sweep showed nothing in 10 runs. `stays_full` retires the site before there is room: 2 of 2 runs lost the append, and none does now.
+The cost is that `retire` is refused, and `health` warns, until a full site has room for such bytes or they are dismissed.

@@ -1,7 +1,10 @@
+# also: stays_full
 """Brisk is full when a synced append at Arden turns out void, and the job's file is then written anew.
 
 Brisk gets room again and catches up. `retire arden` without `--force` must then refuse, or leave the append in
-`plait lost`. In the control Brisk is never full."""
+`plait lost`. In the control Brisk is never full.
+
+With `stays_full` only the files that did not fit are deleted, so Brisk catches up and has no room for the append."""
 
 import json
 import os
@@ -75,8 +78,9 @@ for site in ("arden", "brisk"):
         "the floor stands still"
     )
 with at("arden", "other") as session:
-    session.delete_many(FILLERS)
-cli("brisk", "health", "--strict", "--wait", "100s", check=True)
+    session.delete_many(FILLERS[29:] if "stays_full" in sys.argv else FILLERS)
+if "stays_full" not in sys.argv:
+    cli("brisk", "health", "--strict", "--wait", "100s", check=True)
 assert until(lambda: status("brisk")["caught_up"]), "Brisk does not catch up"
 check("the append before the retirement (control)", gives_append("arden"), "at Arden")
 

@@ -125,7 +125,7 @@ impl Seeker {
                 .insert(id, (search, Asked { at: cx.now(), holder, process: process_of(cx, holder) }));
         } else if search.lack.is_archived {
             if search.is_thorough && search.sees_all {
-                cx.disk_mut().compaction.give_up_archived(*lane, bytes);
+                cx.disk_mut().compaction.give_up_archived(&search.lack);
             }
         } else if search.is_thorough
             && (search.sees_all || was_sought_in_vain(cx, &search.lack))

@@ -31,8 +31,10 @@ pub struct Compaction {
     pub excused: LaneRanges,
     /// The batches in which the last sweep found those, each whole, so that a repair can begin and end at them.
     pub metadata_only: LaneRanges,
-    /// The archived bytes that it lacks and that the site may have, and those for which it has asked there in vain.
+    /// The archived bytes that it lacks and that another holder may have.
     pub archived_sought: LaneRanges,
+    /// Those for which it has asked in vain: within the site for history, and everywhere for `plait lost`.
+    history_gone: LaneRanges,
     archived_gone: LaneRanges,
     /// What sweeps leave for the sake of history.
     pub archive: Archive,
@@ -69,40 +71,42 @@ impl Compaction {
 
     /// The disk no longer holds the range.
     pub fn forget(&mut self, lane: LaneId, range: Range<Offset>) {
-        let Self {
-            unchecked,
-            checking,
-            sought,
-            gone,
-            excused,
-            metadata_only,
-            archived_sought,
-            archived_gone,
-            ..
-        } = self;
-        for ranges in
-            [unchecked, checking, sought, gone, excused, metadata_only, archived_sought, archived_gone]
-        {
+        for ranges in [
+            &mut self.unchecked,
+            &mut self.checking,
+            &mut self.sought,
+            &mut self.gone,
+            &mut self.excused,
+            &mut self.metadata_only,
+            &mut self.archived_sought,
+            &mut self.history_gone,
+            &mut self.archived_gone,
+        ] {
             ranges.remove(lane, range.clone());
         }
     }
 
-    /// Takes what a sweep has found, and gives the archived bytes to seek.
+    /// Takes what a sweep has found, and gives the archived bytes to seek. A disk without room gives up history, but
+    /// goes on lacking what `plait lost` keeps.
     pub fn review_archived(&mut self, stock: &Stock, has_room: bool) -> Vec<Lack> {
         let mut lacks = stock.lacking.clone();
-        lacks.iter_mut().for_each(|it| it.bytes = it.bytes.without(self.archived_gone.of(it.lane)));
-        lacks.retain(|it| has_room && !it.bytes.is_empty());
+        lacks.iter_mut().for_each(|it| it.bytes = it.bytes.without(self.sought_in_vain(it).of(it.lane)));
+        lacks.retain(|it| (has_room || !it.is_history) && !it.bytes.is_empty());
         stock.amounts.keys().for_each(|region| self.archived_sought.remove(region.lane, region.range()));
         self.archived_sought
             .extend(lacks.iter().flat_map(|it| it.bytes.iter().map(|range| (it.lane, range))));
-        lacks
+        if has_room { lacks } else { Vec::new() }
     }
 
-    /// No other holder at the site has these archived bytes.
-    pub fn give_up_archived(&mut self, lane: LaneId, bytes: &Ranges) {
-        for range in bytes.iter() {
-            self.archived_sought.remove(lane, range.clone());
-            self.archived_gone.insert(lane, range);
+    fn sought_in_vain(&mut self, like: &Lack) -> &mut LaneRanges {
+        if like.is_history { &mut self.history_gone } else { &mut self.archived_gone }
+    }
+
+    /// No holder that may be asked has these archived bytes.
+    pub fn give_up_archived(&mut self, lack: &Lack) {
+        for range in lack.bytes.iter() {
+            self.archived_sought.remove(lack.lane, range.clone());
+            self.sought_in_vain(lack).insert(lack.lane, range);
         }
     }
 

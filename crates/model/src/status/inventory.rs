@@ -59,7 +59,7 @@ impl Holdings {
 
     /// What it is sure to have with its bytes.
     pub fn copies(&self) -> LaneRanges {
-        self.batches.clone().without(&self.metadata_only).without(&self.gone)
+        self.batches.clone().without(&self.metadata_only).without(&self.gone).without(&self.archived_sought)
     }
 }
 
@@ -128,8 +128,7 @@ pub fn short_of_sites(wanted: &LaneRanges, sites: &[Inventory], count: usize) ->
     // What at most 0, 1, ... of the sites so far have.
     let mut at_most = vec![wanted.clone(); count];
     for site in sites {
-        let mut copies = LaneRanges::default();
-        site.nodes.values().for_each(|it| copies.extend(it.copies().without(&it.archived_sought).iter()));
+        let copies = site.copies(None);
         for fewer in (0..count).rev() {
             let mut still = at_most[fewer].clone().without(&copies);
             at_most[..fewer].iter().for_each(|rarer| still.extend(rarer.iter()));
