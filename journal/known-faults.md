@@ -18,7 +18,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K16, K157 | A rotated log's flushed part is at no path | Not tried |
 | K17, K162 | `--let-in` shows writes without causes | Not tried |
 | K18 | A restored rename makes a late file without bytes | Not tried |
-| K19, K163 | `vouch` lets an old disk destroy a flushed file | Fixed, except for a false vouch beside an absent node |
+| K19, K163 | `vouch` lets an old disk destroy a flushed file | Fixed, except for a false vouch for snapshots of volumes, at a full site or beside absent nodes |
 | K20, K158 | A lost site's rename is dropped | Not tried again |
 | K21, K61, K62 | A rolled-back disk beside a dead node hides a write | Open; argued for K21 and K62 |
 | K22, K35, K36, K65, K164 | Data of 0.9.0 or earlier reads differently, or stays listed as missing | Not tried |

@@ -27,7 +27,17 @@ Only the answers. The wait for a superseded cut's batches stays. A cut that take
 | Always count it as superseded | If batches of it are on no disk, the new cut stops short of it, and the site denies files that it has published. |
 | Always refuse the vouch | A full site holds records without bytes, and could not be vouched for after a power cut. |
 | Superseded if the site has all the records, and refused otherwise | Built, and undone. After a true vouch a full site showed 63 of its 82 files. |
-| **Published if the site has all the records, and refused otherwise** | Chosen. A false vouch for a full site's old disks, or beside absent nodes, can still publish a rename without its bytes. |
+| **Published if the site has all the records, and refused otherwise** | Chosen. Disks that are known to be copies must have the bytes too, also beside absent nodes. A false vouch for snapshots of a full site's volumes can still publish a rename without its bytes. |
+
+## A disk that starts late
+
+The cutter judged only the cuts that it had when it first proposed one. A later node's cut was simply joined.
+
+| Option | Verdict |
+| --- | --- |
+| Judge again when a late cut comes | Rejected on paper: its node may have joined a proposal with it by then, and can no longer drop it. |
+| **A site that cannot publish anyway proposes nothing while a node is absent** | Chosen. Such a site stores no cuts until it is answered or vouched for. |
+| **A site that publishes without knowing the floor leaves out every late disk's cut** | Chosen too. That disk's batches count as new, so a rename among them waits for its bytes. Cutter and node apply the rule each by itself, so the order of their messages does not matter. |
 
 ## The policy
 

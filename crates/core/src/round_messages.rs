@@ -52,11 +52,13 @@ impl Node {
                 elsewhere,
                 prepared_floor,
                 superseded,
+                supersedes_all,
                 seen,
                 metadata_only,
             } => {
                 cx.note_seen(&seen);
                 cx.raise_prepared_floor(prepared_floor);
+                let superseded = supersedes_all.then(|| cx.cuts().known.clone()).or(superseded);
                 if voter::drops_stored_cut(cx, base, &change, superseded.as_deref()) {
                     self.primaries.start_over(cx);
                 }

@@ -1,15 +1,35 @@
+# also: starts_last
+# also: absent
 """Reports and drafts are flushed. While Brisk is cut off, jobs there rename the drafts over the reports, and a backup
 is taken. Brisk then loses its disks and refills, and a user deletes the drafts, whose bytes are freed. Later Brisk is
 cut off again and gets one node's backup beside two empty disks, and the operator vouches for it. Once the link is back,
 every report must be readable at Arden, which had no fault: in its flushed version, or as its draft. A vouch that is
-refused is fine. With `control`, nobody vouches."""
+refused is fine. With `control`, nobody vouches.
+
+With `starts_last` the empty disks form a majority before the old one starts. With `absent` it starts after the vouch."""
 
 import os
 import shutil
 import sys
 import time
 
-from rig import CLUSTER, B, at, attempt, back_up, check, dev, kill, now, restore, run, start, up, verdict
+from rig import (
+    CLUSTER,
+    B,
+    at,
+    attempt,
+    back_up,
+    check,
+    config,
+    dev,
+    kill,
+    now,
+    restore,
+    run,
+    start,
+    up,
+    verdict,
+)
 
 COUNT = 18
 
@@ -51,11 +71,23 @@ dev("partition", "brisk")
 kill(*B)
 restore(kept)
 wipe(*(node for node in B if node != kept))
-start(*B)
+if {"starts_last", "absent"} & set(sys.argv):
+    start(*(node for node in B if node != kept))
+    began = now()
+    while "waits to hear" not in run("plait", "--config", config("brisk"), "status").stdout:
+        assert now() < began + 60, "the empty disks form no majority"
+        time.sleep(0.3)
+    if "starts_last" in sys.argv:
+        start(kept)
+else:
+    start(*B)
 time.sleep(3)
 if "control" not in sys.argv:
     vouched = run("plait", "admin", "vouch", CLUSTER, "brisk")
     print("vouch:", vouched.returncode, vouched.stdout.strip(), vouched.stderr.strip())
+if "absent" in sys.argv:
+    start(kept)
+    time.sleep(3)
 dev("heal")
 time.sleep(8)
 # The old disk's cut names ranges that only Brisk's other two disks had. Its site has the id 1.

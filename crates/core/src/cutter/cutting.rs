@@ -84,12 +84,12 @@ impl Cutter {
                 base.is_none() || self.tickets.are_admitting() || !self.base.covers(prepared_floor)
             })
             .cloned();
-        self.spread(cx, &self.proposal(round, (base, change), elsewhere, prepared_floor));
+        self.spread(cx, &self.proposal(cx, round, (base, change), elsewhere, prepared_floor));
         self.phase = Phase::Storing(Storing::new(cx, quorum.voters));
     }
 
     /// Disks that lack batches of their own cut are not current, and that cut may name freed bytes. Only another site's
-    /// answer can judge it. A full site's disks lack only bytes.
+    /// answer can judge it. A full site's disks lack only bytes, and pass unless they are known to be copies.
     fn weigh_vouch(&self, cx: &Context, quorum: &Quorum) -> Vouch {
         let is_given = self.roster.reports_to(self.round).any(|(_, report)| report.is_vouched);
         let was_refuted = self.catch_up.waiting == Some(Waiting::ForLostBatches);
@@ -98,6 +98,7 @@ impl Cutter {
             && superseded::is_suspect(cx, &self.roster, quorum, &self.base);
         match () {
             () if is_suspect && self.catch_up.told_at.is_some() => Vouch::None,
+            () if is_suspect && quorum.is_restored => Vouch::Refuted,
             () if is_suspect && superseded::lacks_batches(cx, &self.roster, &self.base) => Vouch::Refuted,
             () if is_given => Vouch::Given,
             () => Vouch::None,
@@ -105,10 +106,17 @@ impl Cutter {
     }
 
     /// Has the disks' cuts judged by what the site is known to have published, if they may be superseded. Whether that
-    /// waits for another site.
+    /// waits for another site, or for more disks.
     fn awaits_judgement(&mut self, cx: &Context, quorum: &Quorum) -> bool {
         let is_open = self.is_base_tentative && self.catch_up.waiting.is_some();
-        if !is_open || !superseded::is_suspect(cx, &self.roster, quorum, &self.base) {
+        // Once a cut is stored, that of a node which starts later would join it unjudged.
+        let cannot_publish = matches!(
+            self.catch_up.waiting,
+            Some(Waiting::ForAnotherSite | Waiting::ForPlacement | Waiting::ForNodes)
+        );
+        if is_open && cannot_publish && !quorum.is_whole {
+            return true;
+        } else if !is_open || !superseded::is_suspect(cx, &self.roster, quorum, &self.base) {
             return false;
         }
         let is_told = self
@@ -121,8 +129,14 @@ impl Cutter {
         !is_told
     }
 
+    /// Whether the site goes on without the cut of any disk that comes back. It cannot tell what that may still name.
+    pub(super) fn supersedes_all(&self, cx: &Context) -> bool {
+        self.has_had_quorum && self.catch_up.waiting.is_none() && self.sites.is_prepared_floor_unknown(cx)
+    }
+
     pub(super) fn proposal(
         &self,
+        cx: &Context,
         name: CutName,
         (base, change): (Option<CutName>, Arc<Cut>),
         elsewhere: Option<Arc<Elsewhere>>,
@@ -137,6 +151,7 @@ impl Cutter {
             elsewhere,
             prepared_floor,
             superseded,
+            supersedes_all: self.supersedes_all(cx),
             seen: self.seen.clone(),
             metadata_only,
         }

@@ -42,7 +42,9 @@ impl Cutter {
                 {
                     let prepared_floor = Some(cx.floor().pledge.prepared_floor.clone());
                     let elsewhere = self.heard.proposed.clone();
-                    tell(cx, self.proposal(*name, (None, cut.clone()), Some(elsewhere), prepared_floor));
+                    let whole =
+                        self.proposal(cx, *name, (None, cut.clone()), Some(elsewhere), prepared_floor);
+                    tell(cx, whole);
                 }
                 if let Some((name, _)) = self.published {
                     tell(cx, ToVoter::Publish { name, tickets: Arc::default(), policy: None });
@@ -87,7 +89,7 @@ impl Cutter {
     fn join_known(&mut self, cx: &mut Context, report: &mut Report) {
         let Some(known) = report.known.take() else { return };
         // Its node has yet to hear so.
-        let was_left_out = self.superseded.covers(&known)
+        let was_left_out = (self.superseded.covers(&known) || self.supersedes_all(cx))
             && !self.base.covers(&known)
             && !known.terms.contains_key(&self.round.term);
         if !report.counts && (was_left_out || self.superseded.judge(cx, &known, &self.base)) {

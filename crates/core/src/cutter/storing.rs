@@ -53,6 +53,7 @@ impl Storing {
                 elsewhere: None,
                 prepared_floor: None,
                 superseded: None,
+                supersedes_all: false,
                 seen: Default::default(),
                 metadata_only,
             };

@@ -34,7 +34,7 @@ pub struct Superseded {
 /// site has no copy of, so it may come from one old disk beside older or empty ones, and name bytes that are freed.
 pub fn is_suspect(cx: &Context, roster: &Roster, quorum: &Quorum, cut: &Cut) -> bool {
     cx.other_sites().next().is_some()
-        && (quorum.is_whole || quorum.with_data < quorum.voters.len())
+        && (quorum.is_whole || quorum.is_restored || quorum.with_data < quorum.voters.len())
         && !copy_map::uncopied(cx, roster, cut, Presence::Up).is_empty()
 }
 

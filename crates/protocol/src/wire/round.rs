@@ -53,6 +53,8 @@ pub enum ToVoter {
         prepared_floor: Option<Arc<Cut>>,
         /// Without a `base`: the stored cuts that the cutter has left out.
         superseded: Option<Arc<Cut>>,
+        /// So is the cut of any disk that has yet to take part.
+        supersedes_all: bool,
         /// It covers the cut.
         seen: Seen,
         /// As in [`Poll`].
