@@ -176,6 +176,8 @@ pub struct LinkStatus {
     pub reachable: bool,
     /// It is heard, but too few of its nodes run for it to confirm a flush.
     pub lacks_majority: bool,
+    /// It is heard, but nothing from this site reaches it, so it confirms no flush.
+    pub is_one_way: bool,
     /// The age of the newest cut of that site that is wholly visible here; `None` if there is none.
     pub lag_s: Option<f64>,
     /// Bytes that were visible there and are not here, as of when it was last heard.

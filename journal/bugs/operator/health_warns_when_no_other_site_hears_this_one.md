@@ -8,6 +8,8 @@ The manual says that `health` warns when flushes fail for want of another site, 
 
 **Cause.** By reading: `Sites::is_reachable` in `crates/core/src/cutter/sites.rs` asks only when the other site was last heard, and not whether that hears this one.
 
-**Fix.** Open. Not tried. Run `health` at every site, or test with a flush.
+**Fix.** Each digest already names the last that its sender has had. A link counts as one-way once digests have kept coming for 2 s with no later one named, and `health` warns of it.
+
+**Cost.** One field in the status.
 
 **Test.** `tests/faults/operator/health_warns_when_no_other_site_hears_this_one.py`.

@@ -1,4 +1,3 @@
-# xfail sometimes
 """Nothing that Arden sends reaches Brisk, though Arden still hears Brisk. So every flush at Arden fails.
 
 `health --strict` there must not pass. In the control the link is down both ways."""

@@ -36,6 +36,8 @@ pub struct OtherSite {
     sent: Option<(u64, Now)>,
     /// When this cutter sent the last digest that it is known to have had.
     answered: Option<Now>,
+    /// How long its digests have kept coming, with none that answers a later one.
+    unanswered_for: Duration,
     /// Whether that cutter has a majority, and its precedence.
     rank: (bool, Precedence),
     /// It said that it does not hear this cutter.
@@ -155,6 +157,12 @@ impl Sites {
             && self.others.get(&site).is_some_and(|it| it.has_majority() && !it.is_deaf)
     }
 
+    /// Whether the site is heard, and has for a while had no digest by any way.
+    pub fn is_one_way(&self, now: Now, site: SiteId) -> bool {
+        let is_unanswered = |other: &OtherSite| other.unanswered_for > UNREACHABLE_AFTER;
+        self.is_reachable(now, site) && self.others.get(&site).is_some_and(is_unanswered)
+    }
+
     pub fn is_reachable(&self, now: Now, site: SiteId) -> bool {
         self.others
             .get(&site)
@@ -179,12 +187,19 @@ impl Sites {
         {
             return;
         }
+        let answered = digest.answers.filter(|&(ours, _)| ours == term).map(|(_, sent)| sent);
+        other.unanswered_for = match other.heard {
+            Some(heard) if answered <= other.answered => {
+                other.unanswered_for + (cx.now() - heard).min(SEEK_AFTER)
+            }
+            _ => Duration::ZERO,
+        };
         (other.cutter, other.heard, other.rank) = (Some(from), Some(cx.now()), rank);
         (other.complete, other.topology) = (digest.complete, digest.topology.max(other.topology));
         (other.has_forgotten, other.reminder) = (!descends(&digest.cut, &other.covered), digest.forgotten);
         other.is_deaf = !digest.hears;
         other.sent = Some((digest.term, digest.sent));
-        other.answered = digest.answers.filter(|&(ours, _)| ours == term).map(|(_, sent)| sent);
+        other.answered = answered;
         other.acknowledged = if digest.received.0 == term { digest.received.1 } else { 0 };
         let step = if other.received.0 == digest.term { other.received.1 } else { 0 };
         if (digest.news.since..digest.news.upto).contains(&step) {

@@ -268,6 +268,7 @@ fn links(cx: &Context, sites: &Sites, cut: &Cut) -> Vec<LinkStatus> {
             silent_s: other.heard.map(age),
             reachable: sites.is_reachable(cx.now(), site.id),
             lacks_majority: sites.is_reachable(cx.now(), site.id) && !other.has_majority(),
+            is_one_way: sites.is_one_way(cx.now(), site.id),
             lag_s: other.covered_at.map(age),
             lag_bytes: lead(&other.cut, cut),
             lead_bytes: lead(cut, &other.cut),

@@ -98,6 +98,7 @@ impl Status {
             (own.silent_s, own.lag_s) = (longer(own.silent_s, link.silent_s), longer(own.lag_s, link.lag_s));
             own.reachable &= link.reachable;
             own.lacks_majority |= link.lacks_majority;
+            own.is_one_way |= link.is_one_way;
             own.lag_bytes += link.lag_bytes;
             own.lead_bytes += link.lead_bytes;
         }

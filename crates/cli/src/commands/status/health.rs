@@ -237,6 +237,9 @@ fn warnings(status: &Status, topology: &Topology, without: &[String]) -> Vec<Pro
     let started = status.nodes.iter().filter(|node| node.up && node.in_doubt).map(|node| &node.name);
     let is_cut_off =
         !status.links.is_empty() && status.links.iter().all(|link| !link.reachable || link.lacks_majority);
+    let deaf = status.links.iter().filter(|link| link.is_one_way).map(|link| &link.site);
+    let is_unheard = deaf.clone().next().is_some()
+        && status.links.iter().all(|link| !link.reachable || link.lacks_majority || link.is_one_way);
     let weak = Vec::from_iter(status.links.iter().filter(|link| link.lacks_majority).map(|link| &link.site));
     let which = if weak.is_empty() { "" } else { " with a majority" };
     let warnings = [
@@ -255,7 +258,9 @@ fn warnings(status: &Status, topology: &Topology, without: &[String]) -> Vec<Pro
             "Add a node, or run `plait admin undrain DIR NODE`.",
         ),
         (listed("not heard", silent.collect()), REACH),
+        (listed("does not hear this site", deaf.collect()), REACH),
         (listed("without a majority", weak), START),
+        (is_unheard.then(|| format!("flushes fail until another site{which} hears it")), REACH),
         (is_cut_off.then(|| format!("flushes fail until it hears another site{which}")), REACH),
         ((short > 0).then(|| format!("{} short of copies", ByteSize(short))), WAIT),
         ((!status.index_complete).then(|| "the index is short of replicas".into()), WAIT),

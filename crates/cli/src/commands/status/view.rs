@@ -188,6 +188,7 @@ pub fn node(node: &NodeStatus) -> [String; 6] {
 
 pub fn link(link: &LinkStatus) -> [String; 5] {
     let state = match link.silent_s {
+        _ if link.is_one_way => "ONE WAY".into(),
         _ if link.reachable => "up".into(),
         Some(silent) => format!("SILENT for {silent:.0} s"),
         None => "NOT HEARD".into(),

@@ -81,7 +81,7 @@ fn with_code(text: &str) -> Html {
 fn link(observed: &Observed, link: &LinkStatus) -> Html {
     let [site, state, _, to_receive, to_send] = view::link(link);
     html! {
-        td { (site) } td.bad[!link.reachable] { (state) } td { (to_receive) } td { (to_send) }
+        td { (site) } td.bad[!link.reachable || link.is_one_way] { (state) } td { (to_receive) } td { (to_send) }
         td { (chart(observed, |sample| sample.lags.get(&site).copied(), |lag| format!("{lag:.2} s"))) }
         td { (rate_chart(observed, &site)) }
     }
