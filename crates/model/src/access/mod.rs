@@ -57,7 +57,7 @@ impl FromStr for KeyId {
 /// What a certificate allows. One that states no terms has the default ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
-    /// When it was issued. Each of a holder's certificates has a later time than the one before.
+    /// When it was issued, or the time of its holder's last revocation if that is later. A node's only rise.
     pub issued: Time,
     pub expires: Option<Time>,
     /// `None` allows writing to every container.

@@ -142,7 +142,7 @@ impl Deployment {
         terms: Terms,
     ) -> Result<String, ConfigError> {
         let mut register = self.register()?;
-        let terms = Terms { issued: register.take_time(), ..terms };
+        let terms = Terms { issued: register.time_for(principal), ..terms };
         let signer = self.authorities.next.as_ref().unwrap_or(&self.authorities.current);
         let pem = signer.issue_client(principal, admin, &terms).map_err(|cause| self.error(cause))?;
         let pem = self.authorities.with_trusted(pem);

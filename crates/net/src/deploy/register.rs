@@ -14,6 +14,8 @@ use crate::tls::parse_node;
 
 /// The highest time that TOML holds.
 const FOR_EVER: Time = i64::MAX as Time;
+/// How far the clock of another machine that issues credentials may be ahead: a year, in nanoseconds.
+const CLOCK_ERROR: Time = 366 * 86_400 * 1_000_000_000;
 
 /// The time of day, but later than `after` even if the clock has gone back.
 pub fn next_time(after: Time) -> Time {
@@ -36,6 +38,8 @@ pub struct Issued {
     pub name: String,
     pub admin: bool,
     pub issued: Time,
+    /// The time of day when they were made, if their name's revocation has put `issued` later.
+    pub made: Option<Time>,
     pub expires: Option<Time>,
     pub grants: Option<BTreeMap<String, Right>>,
     /// The revocation that this directory took for their first.
@@ -71,16 +75,38 @@ impl Register {
     }
 
     /// A time after all that it has given before.
-    pub fn take_time(&mut self) -> Time {
+    fn take_time(&mut self) -> Time {
         self.last_time = next_time(self.last_time);
         self.last_time
+    }
+
+    /// The time for new credentials, which no revocation that it knows of ends.
+    pub(super) fn time_for(&mut self, name: &str) -> Time {
+        self.take_time().max(self.revoked_names.get(name).copied().unwrap_or(0))
+    }
+
+    /// Ends the name's credentials from any directory that does not know of this, though its clock may be ahead.
+    pub fn revoke_name(&mut self, name: String) {
+        let time = (self.time_for(&name) + 1).max(next_time(0) + CLOCK_ERROR);
+        self.revoked_names.insert(name, time);
+    }
+
+    /// Takes over the names that other directories have revoked.
+    pub fn learn(&mut self, policy: &Policy) {
+        for (subject, &time) in &policy.revoked_before {
+            if let Subject::Client(name) = subject {
+                let own = self.revoked_names.entry(name.clone()).or_default();
+                *own = time.min(FOR_EVER - 1).max(*own);
+            }
+        }
     }
 
     pub(super) fn add(&mut self, name: &str, admin: bool, Credential { key, terms, .. }: &Credential) {
         let grants = (terms.grants.as_ref())
             .map(|grants| grants.iter().map(|(container, &right)| (container.to_string(), right)).collect());
         let (key, name, issued, expires) = (key.to_string(), name.into(), terms.issued, terms.expires);
-        self.issued.push(Issued { key, name, admin, issued, expires, grants, revocation: None });
+        let made = Some(self.last_time).filter(|&now| now < issued);
+        self.issued.push(Issued { key, name, admin, issued, made, expires, grants, revocation: None });
     }
 
     /// Notes that the node no longer has the keys that were issued before `time`, or without one, any key.

@@ -1,7 +1,7 @@
 //! `plait admin credentials`, `revoke`, `admit` and `quota`.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use plait_model::access::{Bearer, KeyId, Policy, QuotaSetting, Right};
@@ -132,7 +132,7 @@ fn list(deployment: &Deployment) -> Result<()> {
     let date = |time: Time| show::time(time as i64);
     for entry in register.issued {
         let is_revoked = bearer(&entry)?.is_revoked(&policy);
-        let Issued { key, name, admin, issued, expires, grants, .. } = entry;
+        let Issued { key, name, admin, issued, made, expires, grants, .. } = entry;
         let state = match expires {
             _ if is_revoked => "revoked".into(),
             Some(expiry) if expiry <= now => "expired".into(),
@@ -146,7 +146,19 @@ fn list(deployment: &Deployment) -> Result<()> {
             Some(grants) => grants.into_iter().map(grant).collect::<Vec<_>>().join(", "),
             None => if admin { "admin" } else { "write all" }.into(),
         };
-        show::line(format_args!("{key}\t{name}\t{}\t{state}\t{rights}", date(issued)))?;
+        show::line(format_args!("{key}\t{name}\t{}\t{state}\t{rights}", date(made.unwrap_or(issued))))?;
+    }
+    Ok(())
+}
+
+/// Lets the directory issue credentials to the names that another has revoked.
+pub async fn pull_revoked_names(dir: &Path) -> Result<()> {
+    let everyone = Everyone::open(dir)?;
+    let mut register = everyone.deployment.register()?;
+    let before = register.revoked_names.clone();
+    everyone.prompt_policies().await?.iter().for_each(|policy| register.learn(policy));
+    if register.revoked_names != before {
+        register.save()?;
     }
     Ok(())
 }
@@ -173,14 +185,15 @@ async fn revoke(
         bail!("no credentials have the key {key}, so {HINT}");
     }
     register.revoked_keys.extend(keys.iter().map(KeyId::to_string));
+    let known = everyone.prompt_policies().await?;
     if let Some(name) = name {
         if !unlisted && register.issued.iter().all(|issued| issued.name != name) {
             let is_node = everyone.deployment.topology().node_named(&name).is_some();
             ensure!(!is_node, "{name} is a node: `plait admin rotate` replaces its key");
             bail!("no credentials are named {name:?}, so {HINT}");
         }
-        let time = register.take_time();
-        register.revoked_names.insert(name, time);
+        known.iter().for_each(|policy| register.learn(policy));
+        register.revoke_name(name);
     }
     let policy = register.policy()?;
     for (path, identity) in &everyone.admins {
@@ -193,7 +206,6 @@ async fn revoke(
         }
     }
     // Only of these is it known that nothing was written after their revocation. The directory may be a stale copy.
-    let known = everyone.prompt_policies().await?;
     let is_news =
         |it: &Bearer| !it.is_revoked(&earlier) && !known.iter().any(|known| it.is_revoked_for_good(known));
     let id = new_revocation();

@@ -189,7 +189,10 @@ impl Command {
             Self::Access(command) => command.run().await,
             Self::History(command) => command.run().await,
             Self::Keys(command) => command.run().await,
-            Self::Pull { place } => pull(Cluster::open(&place.dir).await?),
+            Self::Pull { place } => {
+                pull(Cluster::open(&place.dir).await?)?;
+                access::pull_revoked_names(&place.dir).await
+            }
             Self::Drain { node, wait } => {
                 nodes::drain(Cluster::resume(&node.place.dir).await?, &node.name, &wait).await
             }
