@@ -65,7 +65,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | Id | Fault | State |
 | --- | --- | --- |
 | K67 | Two restored sites leak a placed container | Fixed, except for snapshots of volumes |
-| K68, K166 | Removed nodes serve a client | Copies of them serve no reads. They still acknowledge plain writes |
+| K68, K166 | Removed nodes serve a client | Fixed for copies, unless all of a site's former nodes start cut off. Open for snapshots of volumes |
 | K69 to K75, K167, K168 | Revocations at restored sites, quotas on old disks, one user's load | Not tried |
 | K147 to K150, K172 | Names and bytes outside a placement | Not tried |
 | K151 | A cut-off site serves a revoked user | Not tried |

@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from _stress import CONTROL, cli, issue
-from rig import CLUSTER, TMP, A, check, config, dev, run, spawn, up, verdict
+from rig import CLUSTER, TMP, A, attempt, check, config, dev, plait, refused, run, spawn, up, verdict
 
 up("--threads", "1", nodes=3)
 cli("put", "-", "c/reference", input="old", check=True)
@@ -38,6 +38,17 @@ job = "plait", "--config", old_file
 read = run(*job, "cat", "--timeout", "10", "c/reference")
 put = run(*job, "put", "--timeout", "10", "-", "c/result", input="a day of work")
 assert {read.returncode, put.returncode} <= {0, 1}, read.stderr + put.stderr
+
+
+def plain_put():
+    session = plait.connect(old_file, "c", timeout=5)
+    try:
+        session.put("plain", b"acknowledged")
+    finally:
+        session.abort()
+
+
+plain = attempt(plain_put)
 if not CONTROL:
     dev("start", A[2])
 cli("health", "--wait", "60s", check=True)
@@ -50,4 +61,5 @@ check(
     put.returncode != 0 or kept,
     f"`plait put` exits {put.returncode}; later: {shown.stdout or shown.stderr}",
 )
+check("a plain write", refused(plain) or cli("cat", "c/plain").stdout == "acknowledged", repr(plain))
 verdict("a refusal, or the present site's answers")

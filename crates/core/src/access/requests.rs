@@ -14,6 +14,8 @@ use crate::state::refusal::Refusal;
 
 const NEEDS_AUTHORITY: &str = "the site has heard no other since it restarted, and may have missed a revocation, so this \
                                takes a deployment directory with the cluster's authority.key";
+const MAY_BE_REMOVED: &str =
+    "the node runs on a copy of its disk, and may have been removed since that was made; see `plait status`";
 
 /// What the guard makes of a request.
 enum Verdict {
@@ -96,6 +98,9 @@ impl Guard {
             // It may be removed at any moment, and its copy with it.
             Request::Write(op) if cx.is_draining() => {
                 Verdict::Refuse(op, Refusal::here(Error::Invalid("the node is draining".into())))
+            }
+            Request::Write(op) if cx.may_be_removed() => {
+                Verdict::Refuse(op, Refusal::here(Error::Unavailable(MAY_BE_REMOVED.into())))
             }
             Request::Write(op) if self.depths.must_wait(cx, &container, &op) => {
                 Verdict::Hold(Request::Write(op))

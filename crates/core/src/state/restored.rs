@@ -43,6 +43,14 @@ impl Context {
         !self.is_caught_up() && !has_heard_all
     }
 
+    /// Whether it and the copies that it hears may all have been removed since, so that no site would ever show their
+    /// writes. A whole site that is cut off from the others goes on writing.
+    pub fn may_be_removed(&self) -> bool {
+        self.is_restored()
+            && (self.cluster.whole.live_sites().count() == 1
+                || self.members().any(|node| !self.directory().is_up(node)))
+    }
+
     /// Whether a restored node may take this one's topology for the present one.
     pub fn has_current_topology(&self) -> bool {
         match self.cluster.zone {
