@@ -6,7 +6,7 @@
 
 **Cause.** By reading: the command asks all nodes at once, and an entry named only what was new to its node. Another node can pass the admission on first.
 
-**Fix.** An entry names every log that the command admits. Revocations and quotas still have this race, since an amendment repeats the earlier revocations.
+**Fix.** An entry names every log that the command admits. [Revocations and quotas](every_node_audits_a_revocation.md) had the same race.
 
 **Cost.** None.
 

@@ -3,7 +3,7 @@
 use plait_model::access::{Act, Policy, Subject};
 use plait_protocol::wire::client::Call;
 
-/// What the call does, if it is an administrative act. `policy` is the one in force.
+/// What the call does, if it is an administrative act. `policy` has what needs no mention.
 pub fn act_of(call: &Call, policy: &Policy) -> Option<String> {
     match call {
         Call::Reconfigure(topology) => Some(format!("set topology version {}", topology.version)),
@@ -35,7 +35,6 @@ fn amendment_in_words(new: &Policy, old: &Policy) -> String {
         let (bytes, files) = (limit(setting.quota.bytes), limit(setting.quota.files));
         format!("set the quota of {container} to {bytes} bytes and {files} files")
     });
-    // Also one that another node has just passed on: the command asks all nodes at once.
     let logs = new.admitted.iter().map(|(lane, log)| format!("admit log {lane}:{log}"));
     let former = Policy { former_keys: new.former_keys.clone(), ..Policy::default() };
     let former = (!old.includes(&former)).then(|| "list former keys for clients".into());

@@ -33,6 +33,9 @@ enum Awaited {
 #[derive(Default)]
 pub struct Calls {
     waiting: BTreeMap<Caller, (Awaited, Now)>,
+    /// The policy at the node's start, with the amendments in its audit log since. Unlike the one in force, it lacks
+    /// what another node has passed on ahead of the command.
+    pub audited: Policy,
     pub policy_syncs: PolicySyncs,
     pub searches: Searches,
 }
@@ -102,6 +105,10 @@ fn amend(
 }
 
 impl Calls {
+    pub fn new(cx: &Context) -> Self {
+        Self { audited: Policy::clone(cx.policy()), ..Self::default() }
+    }
+
     pub fn is_congested(&self, conn: ConnId) -> bool {
         (!self.waiting.is_empty() && self.waiting.range(caller::all_on(conn)).nth(MOST_EACH).is_some())
             || self.searches.is_congested(conn)
@@ -122,6 +129,9 @@ impl Calls {
         (caller, who, container): (Caller, &Principal, &Container),
         call: Call,
     ) -> Option<Call> {
+        let mut amend = |cx: &mut Context, acts: Policy| {
+            amend(cx, voter, gossip, acts.clone(), who).map(|()| self.audited.join(&acts))
+        };
         match call {
             Call::Policy => {
                 let policy = Policy { secrets: Default::default(), ..Policy::clone(cx.policy()) };
@@ -129,16 +139,16 @@ impl Calls {
             }
             Call::Amend(amendment) => {
                 let awaited = Awaited::Saved(of_nodes(&amendment));
-                match amend(cx, voter, gossip, amendment, who) {
+                match amend(cx, amendment) {
                     Ok(()) => _ = self.waiting.insert(caller, (awaited, cx.now())),
                     Err(error) => cx.finish(caller, Err(error)),
                 }
             }
-            Call::Vouch(revocations) => match amend(cx, voter, gossip, revocations, who) {
+            Call::Vouch(revocations) => match amend(cx, revocations) {
                 Ok(()) => return Some(Call::Vouch(Policy::default())),
                 Err(error) => cx.finish(caller, Err(error)),
             },
-            Call::VouchFor(site, revocations) => match amend(cx, voter, gossip, revocations, who) {
+            Call::VouchFor(site, revocations) => match amend(cx, revocations) {
                 Ok(()) => return Some(Call::VouchFor(site, Policy::default())),
                 Err(error) => cx.finish(caller, Err(error)),
             },

@@ -85,7 +85,7 @@ fn is_catching_up(cx: &Context, voter: &Voter) -> bool {
 impl Guard {
     pub fn new(cx: &mut Context, counts: Counts) -> Self {
         let gossip = Gossip::new(cx);
-        let (clients, holding, expiring, continuations, counter, calls, reassuring) = Default::default();
+        let (clients, holding, expiring, continuations, counter, reassuring) = Default::default();
         let (enforced, clock) = (cx.policy().clone(), cx.wall());
         Self {
             key: KeyId::default(),
@@ -98,7 +98,7 @@ impl Guard {
             placed_by: (cx.topology_stamp(), 0),
             accounts: Accounts::new(counts),
             counter,
-            calls,
+            calls: Calls::new(cx),
             reassuring,
             summing_up: Every::default(),
             clock,
