@@ -83,7 +83,7 @@ impl Reader {
         pages.merge().map_err(|_| unexpected())
     }
 
-    async fn steps_from(&self, path: &Path, last: OrderKey, limit: usize) -> Result<Steps> {
+    pub(crate) async fn steps_from(&self, path: &Path, last: OrderKey, limit: usize) -> Result<Steps> {
         let query = HistoryQuery::Changes { path: path.clone(), last, limit: limit as u32 };
         self.steps(query).await?.items.pop().ok_or_else(unexpected)
     }

@@ -52,8 +52,8 @@ pub struct LostWrites {
     next: Option<LostQuery>,
     reasons: Reasons,
     gaps: Gaps,
-    /// Then the files that changed after that time, if the container belongs elsewhere.
-    files: Option<(Listing, Time)>,
+    /// Then the files that may not have been shipped, if the container belongs elsewhere.
+    files: Option<(Listing, misplaced::Shipped)>,
     /// Then those of another zone.
     rest: Option<Box<LostWrites>>,
 }
@@ -101,10 +101,10 @@ impl LostWrites {
                 return Ok(writes);
             }
         }
-        while let Some((files, after)) = &mut self.files
+        while let Some((files, shipped)) = &mut self.files
             && let Some(stat) = files.next().await?
         {
-            if let Some(write) = misplaced::describe(&self.reader, stat, *after).await? {
+            if let Some(write) = misplaced::describe(&self.reader, stat, shipped).await? {
                 return Ok(vec![write]);
             }
         }

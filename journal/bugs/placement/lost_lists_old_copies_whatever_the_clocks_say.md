@@ -10,7 +10,10 @@ is `--delete-old-copies`, which would destroy the file. It takes a wrong clock, 
 **Cause.** By reading: `take_away` stores the time of the site's cut as `left_at`, and that follows the fastest clock. `describe` in `crates/client/src/lost/misplaced.rs` lists only files
 with a later time. The restored site has never seen that time, and stamps its write earlier.
 
-**Fix.** `left_at` is no later than the clock of the operator's machine. The list still goes by times, so a restored site whose own clocks are behind that moment can have a write left out.
+**Fix.** At first `left_at` was only capped by the clock of the operator's machine. That left a restored site whose own clocks are behind, as the argument `slow` shows.
+Now a file is left out only if the old copies also know that another site has published its last write.
+
+**Cost.** One look-up for each older file. Those from the last half second before the backup may be listed though other sites have them.
 
 **Cost.** None.
 

@@ -1,7 +1,10 @@
+# also: slow
 """Arden's clocks are ahead when Brisk is taken away. Brisk is later restored to before that, and takes a put while cut off.
 
-Only its old copies have the file, so `plait lost` there must list it. In the control all clocks are right."""
+Only its old copies have the file, so `plait lost` there must list it. In the control all clocks are right.
+With `slow`, the clocks of the restored site and its job are behind instead."""
 
+import os
 import shutil
 import sys
 import time
@@ -33,7 +36,7 @@ for node in BRISK:
 dev("up")
 
 kill(*ARDEN)
-start(*ARDEN, **({} if "control" in sys.argv else wrong_clock("+1h")))
+start(*ARDEN, **({} if sys.argv[1:] else wrong_clock("+1h")))
 with at("arden", "genomes") as session:
     session.get("first")
     session.put("second", b"2")
@@ -45,9 +48,10 @@ for node in BRISK:
     shutil.rmtree(CLUSTER / node / "data")
 shutil.copytree(TMP / "backup", CLUSTER, dirs_exist_ok=True)
 dev("partition", "brisk")
-start(*BRISK)
-(session := at("brisk", "genomes")).put("result", b"the only copy")
-session.abort()
+clock = wrong_clock("-1h") if "slow" in sys.argv else {}
+start(*BRISK, **clock)
+job = f"import plait; (it := plait.connect({config('brisk')!r}, 'genomes')).put('result', b'the only copy'); it.abort()"
+run(sys.executable, "-c", job, env={**os.environ, **clock}, check=True)
 dev("heal")
 assert "OLD COPIES" in at_brisk_until("OLD COPIES", 60, "status").stdout, "Brisk keeps no old copies"
 

@@ -7,21 +7,42 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use plait_model::access::ANY_CONTAINER;
+use plait_model::cut::Elsewhere;
 use plait_model::lost::{Form, Group, Id};
 use plait_model::status::{Placed, Status};
 use plait_model::topology::ZoneId;
-use plait_model::{Kind, LaneId, Time};
-use plait_protocol::wire::client::{Call, ZoneChoice};
+use plait_model::{Kind, LaneId, OrderKey, Path, Time};
+use plait_protocol::wire::client::{Call, Value, ZoneChoice};
 
-use super::{LostWrite, LostWrites};
+use super::{LostWrite, LostWrites, unexpected};
 use crate::{ClientConfig, Error, Options, Reader, Result, Session, Stat};
 
 const WHY: &str =
     "a node with an old disk took it before it knew of the container's placement; only this site has it";
 
+/// The writes in old copies that the other sites are sure to have.
+pub struct Shipped {
+    /// When the site left. A later write can have an earlier time, if its clocks are behind.
+    left_at: Time,
+    published: Elsewhere,
+}
+
+impl Shipped {
+    async fn has(&self, reader: &Reader, path: &Path, write: OrderKey) -> Result<bool> {
+        if write.time > self.left_at {
+            return Ok(false);
+        }
+        let step = reader.steps_from(path, write, 1).await?.steps.pop().filter(|step| step.key == write);
+        Ok(step.is_some_and(|step| self.published.0.values().any(|cut| cut.contains(step.position))))
+    }
+}
+
 /// A directory that exists only through its children is no write.
-pub async fn describe(reader: &Reader, stat: Stat, after: Time) -> Result<Option<LostWrite>> {
-    let Some(last) = stat.last.filter(|it| it.time > after) else { return Ok(None) };
+pub async fn describe(reader: &Reader, stat: Stat, shipped: &Shipped) -> Result<Option<LostWrite>> {
+    let Some(last) = stat.last else { return Ok(None) };
+    if shipped.has(reader, &stat.path, last).await? {
+        return Ok(None);
+    }
     let (user, group) = (reader.last_change(&stat).await?.and_then(|it| it.user), Group::Displaced(last));
     let form = match stat.kind {
         Kind::Directory => Form::Directory,
@@ -111,10 +132,14 @@ impl LostWrites {
 }
 
 impl Session {
-    /// For a session outside its container's zone: the lost writes there, and the files that changed `after` that time.
-    pub async fn lost_with_files(&self, after: Time) -> Result<LostWrites> {
+    /// For a session outside its container's zone: the lost writes there, and the files that no other site is known to have
+    /// had when this one left.
+    pub async fn lost_with_files(&self, left_at: Time) -> Result<LostWrites> {
+        let Value::Elsewhere(published) = self.call(Call::Elsewhere).await?.value else {
+            return Err(unexpected());
+        };
         let lost = self.lost_in_its_zone().await?;
-        Ok(LostWrites { files: Some((lost.reader.list("", true)?, after)), ..lost })
+        Ok(LostWrites { files: Some((lost.reader.list("", true)?, Shipped { left_at, published })), ..lost })
     }
 
     /// Clears [`Placed::has_old_copies`] where no running node has any.

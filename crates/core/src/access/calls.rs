@@ -160,6 +160,7 @@ impl Calls {
                 topologies::confirmed(cx, &topology);
                 return Some(Call::Reconfigure(topology));
             }
+            Call::Elsewhere => cx.finish(caller, Ok(Value::Elsewhere((*cx.cuts().elsewhere).clone()).into())),
             Call::PolicySync { except } => self.policy_syncs.begin(cx, caller, &except),
             Call::Leftovers(site) => self.searches.begin(cx, caller, site, true),
             Call::OldCopies => self.searches.begin(cx, caller, cx.me().site, false),

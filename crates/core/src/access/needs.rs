@@ -36,6 +36,7 @@ pub fn of_call(call: &Call) -> Need {
             LeaseCall::Take(_) | LeaseCall::GiveBack(_) | LeaseCall::Listen | LeaseCall::Confirm(_),
         )) => Need::Read,
         Call::Usage
+        | Call::Elsewhere
         | Call::Lock(LockCall::Check(_) | LockCall::Test(..) | LockCall::Look(..) | LockCall::Pause(_)) => {
             Need::Read
         }

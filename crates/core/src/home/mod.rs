@@ -261,6 +261,7 @@ impl Home {
             Call::Topology => self.cutter_calls.topology(cx, voter, caller),
             // The guard answers these.
             Call::Policy
+            | Call::Elsewhere
             | Call::Amend(_)
             | Call::PolicySync { .. }
             | Call::Usage

@@ -317,6 +317,8 @@ pub enum Call {
     VouchFor(SiteId, Policy),
     Status,
     Topology,
+    /// What the node knows each other site to have published.
+    Elsewhere,
     /// Replaces the topology with its next version.
     Reconfigure(Topology),
     /// The node's revocations and quotas.
@@ -499,6 +501,7 @@ pub enum Value {
     Inventory(Box<Inventory>),
     Leftovers(Box<Leftovers>),
     Topology(Box<Topology>),
+    Elsewhere(plait_model::cut::Elsewhere),
     Policy(Box<Policy>),
     Usage(Option<(Quota, Usage)>),
     Lock(LockResult),
