@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use plait_model::access::{Credential, FormerKeys, Policy, Terms};
 use plait_model::topology::Site;
-use plait_model::{NodeId, limits};
+use plait_model::{NodeId, Topology, limits};
 
 use super::register::{Register, next_time};
 use super::{AUTHORITY, Deployment, admin_file, client_file, in_parallel, private_folder};
@@ -158,6 +158,27 @@ impl Deployment {
     pub fn policy(&self) -> Result<Policy, ConfigError> {
         let former_keys = Arc::new(self.authorities.former_keys(&self.dir)?.into_iter().collect());
         Ok(Policy { former_keys, ..self.register()?.policy()? })
+    }
+
+    /// Enters the keys of a site that `topology` adds, so that they can be revoked if it is dropped.
+    pub(super) fn note_unapplied(&self, site: &Site, topology: &Topology) -> Result<(), ConfigError> {
+        let mut register = self.register()?;
+        let keys = register.unapplied_sites.entry(site.name.clone()).or_default();
+        for node in site.member_ids() {
+            let file = self.dir.join(topology.node_name(node)).join(NodeFile::CREDENTIALS);
+            keys.insert(Identity::load(&file)?.credential().key.to_string());
+        }
+        register.save()
+    }
+
+    /// The cluster has taken the topology. Gives the keys of the added sites that this lacks.
+    pub fn note_applied(&self) -> Result<Vec<String>, ConfigError> {
+        let mut register = self.register()?;
+        if !register.unapplied_sites.is_empty() {
+            register.unapplied_sites.retain(|name, _| self.topology.site_named(name).is_none());
+            register.save()?;
+        }
+        Ok(register.unapplied_sites.into_values().flatten().collect())
     }
 
     /// Enters the keys of the topology's removed nodes as former ones. The cluster must have taken that topology.

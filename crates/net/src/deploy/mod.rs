@@ -163,6 +163,9 @@ impl Deployment {
         };
         in_parallel(&added.iter().zip(hosts).collect::<Vec<_>>(), write)?;
         for site in new_sites {
+            if !self.topology.sites.is_empty() {
+                self.note_unapplied(site, &topology)?;
+            }
             self.write_client(
                 site,
                 &site.name,

@@ -55,6 +55,9 @@ pub struct Register {
     last_time: Time,
     /// The highest id of a site that the topology has dropped. Its nodes still have keys with that id.
     pub(super) last_dropped_site: Option<u8>,
+    /// The nodes' keys of each added site that the cluster is not known to have taken.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub unapplied_sites: BTreeMap<String, BTreeSet<String>>,
     pub revoked_keys: BTreeSet<String>,
     /// Each name's credentials that were issued before this time are revoked.
     pub revoked_names: BTreeMap<String, Time>,

@@ -151,13 +151,24 @@ fn list(deployment: &Deployment) -> Result<()> {
     Ok(())
 }
 
-/// Lets the directory issue credentials to the names that another has revoked.
-pub async fn pull_revoked_names(dir: &Path) -> Result<()> {
+/// Lets the directory issue credentials to the names that another has revoked, and revokes the keys of the sites that
+/// it has dropped. Their nodes would otherwise join by themselves.
+pub async fn after_pull(dir: &Path) -> Result<()> {
     let everyone = Everyone::open(dir)?;
+    let dropped = everyone.deployment.note_applied()?;
     let mut register = everyone.deployment.register()?;
     let before = register.revoked_names.clone();
     everyone.prompt_policies().await?.iter().for_each(|policy| register.learn(policy));
     if register.revoked_names != before {
+        register.save()?;
+    }
+    if !dropped.is_empty() {
+        register.revoked_keys.extend(dropped);
+        register.save()?;
+        for site in std::mem::take(&mut register.unapplied_sites).keys() {
+            show::line(format_args!("revoking the keys of the nodes of {site}"))?;
+        }
+        everyone.amend(Policy::default()).await?;
         register.save()?;
     }
     Ok(())

@@ -165,6 +165,7 @@ impl Cluster {
             self.file().display()
         );
         std::fs::remove_file(self.sending())?;
+        self.deployment.note_applied()?;
         self.withdraw_removed_nodes().await
     }
 

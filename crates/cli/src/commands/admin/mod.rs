@@ -191,7 +191,7 @@ impl Command {
             Self::Keys(command) => command.run().await,
             Self::Pull { place } => {
                 pull(Cluster::open(&place.dir).await?)?;
-                access::pull_revoked_names(&place.dir).await
+                access::after_pull(&place.dir).await
             }
             Self::Drain { node, wait } => {
                 nodes::drain(Cluster::resume(&node.place.dir).await?, &node.name, &wait).await
