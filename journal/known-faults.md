@@ -1,7 +1,7 @@
 # The faults that were known in 0.12.0, and where each stands
 
 The numbers are those in the names of cases, such as `k06_*`. The [README](../README.md#known-issues) has the open ones that a test shows.
-"Argued" means that the journal has an argument that no fix exists, from before 0.13.0.
+"Argued" means that the journal has an argument that no fix exists.
 
 ## Lost data
 
@@ -36,7 +36,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K128 | Two sites' directories mix under one name | Not tried |
 | K131 | A full disk ends all history | Fixed, for a sixteenth of each disk |
 | K133 | Entries leave `plait lost` unasked | Fixed |
-| K135, K171 | `retire` declares a filling site's old data lost | Not tried |
+| K135, K171 | `retire` declares a filling site's old data lost | Unchanged; argued. It declares only what every node that is left says it lacks, and a retired site cannot return. So the retirement loses the data, as its question says |
 
 ## Wrong answers
 
@@ -66,9 +66,12 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | --- | --- | --- |
 | K67 | Two restored sites leak a placed container | Fixed, except for snapshots of volumes |
 | K68, K166 | Removed nodes serve a client | Fixed for copies, unless all of a site's former nodes start cut off. Open for snapshots of volumes |
-| K69 to K75, K167, K168 | Revocations at restored sites, quotas on old disks, one user's load | Not tried |
+| K70 | `revoke --key` succeeds too early | Was fixed before 0.12.0: `revoking_a_nodes_key_fails_at_a_site_that_waits` |
+| K75, K168 | Quotas on old disks | Reproduced; argued. That one limit can lift another was not tried |
+| K69, K71 to K74, K167 | Revocations at restored sites, one user's load | Not tried |
+| K102 | A site stays closed if the others fall silent during `retire` | Open, with no test; argued. They may have stored its retirement, so it must not take writes. `health` fails and names `apply` |
 | K147 to K150, K172 | Names and bytes outside a placement | Not tried |
-| K151 | A cut-off site serves a revoked user | Not tried |
+| K151 | A cut-off site serves a revoked user | Open; [argued](bugs/placement/a_containers_only_site_refuses_a_revoked_user_after_a_restart.md#a-second-look-at-the-proof) |
 | K152 | Anyone can dismiss or read another's lost writes | The client now refuses the dismissal. Nodes do not check it, and reading is unchanged |
 | K153 to K155, K169, K174, K175 | Needless errors, and bytes that stay | Not tried |
 

@@ -11,3 +11,11 @@
 **Cost.** None.
 
 **Test.** `tests/faults/placement/a_containers_only_site_refuses_a_revoked_user_after_a_restart.py`.
+
+## A second look at the proof
+
+The two runs cannot be told apart, so some promise must go. But the brief's need not. A site that has restarted and is cut off could treat such a container as it treats the others:
+acknowledge plain writes, serve no reads, and withhold hers later. That keeps local writes and the revocation, and breaks only the manual's promise that a placed container waits for no outside site.
+So the proof shows a conflict between two promises of the manual, and not that no rule exists. That trade has not been made.
+
+K151 differs: its site never restarts, so it has shown her writes to other readers before it can know. Hiding them later would take views back, and refusing all users after some time would stop a partition's local writes.
