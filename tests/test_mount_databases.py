@@ -1,12 +1,16 @@
 """A database that keeps its state in shared memory works in one mount at a time, and a second is refused."""
 
 import contextlib
+import fcntl
 import os
+import struct
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import PATIENCE
+from mounts import opened
 
 LMDB = """
 import lmdb, sys
@@ -64,3 +68,24 @@ def test_a_second_mount_is_refused_until_the_first_has_closed_the_database(mount
     with user(program, two) as later:
         assert later("d") == 4
     assert "another mount is using it" in capfd.readouterr().err
+
+
+def test_a_mount_that_is_being_refused_keeps_no_program_of_the_first_out(mount):
+    def lock(file, kind):
+        fcntl.fcntl(file, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", kind, os.SEEK_SET, 128, 1, 0))
+
+    def intrude():
+        with opened(two / "db-shm") as file:
+            for _ in range(100):
+                with pytest.raises(OSError, match="busy"):
+                    lock(file, fcntl.F_RDLCK)
+
+    one, two = mount(), mount()
+    with opened(one / "db-shm") as first, opened(one / "db-shm") as beside, ThreadPoolExecutor() as pool:
+        os.fsync(first)
+        lock(first, fcntl.F_RDLCK)
+        intruding = pool.submit(intrude)
+        while not intruding.done():
+            lock(beside, fcntl.F_RDLCK)
+            lock(beside, fcntl.F_UNLCK)
+        intruding.result()

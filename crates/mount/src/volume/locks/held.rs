@@ -19,6 +19,8 @@ pub struct Held {
     pub closing: Option<u64>,
     /// The file had this lineage and size while the lock still stood.
     pub read: Option<(Lineage, u64)>,
+    /// A database's [mark of use](super::shared_memory), held here without a break since no other mount had it.
+    pub first_use: Option<Span>,
 }
 
 fn common(a: Span, b: Span) -> Option<Span> {
@@ -91,6 +93,7 @@ impl Held {
 
     /// Keeps only what an owner has. Spans that the owners have joined become one.
     pub fn trim(&mut self) {
+        self.first_use.take_if(|mark| !self.owners.any(|_, span| span.overlaps(mark)));
         self.granted.retain(|_, granted| {
             granted.sort_unstable();
             let mut kept = Vec::new();

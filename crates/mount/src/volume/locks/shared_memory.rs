@@ -13,14 +13,17 @@ const LMDB_MAGIC: u32 = 0xBEEF_C0DE;
 const SQLITE_IN_USE: Span = Span::new(128, 128, false);
 
 impl Volume {
-    /// Follows the grant of `span`, so that of two mounts which come at once, at least one finds the other.
+    /// Follows the grant of `span`, so that of two mounts which come at once, at least one finds the other. One that
+    /// was first is not asked again, since it would find the lock of a mount that is just being refused.
     pub(super) async fn refuse_second_mapping(&self, target @ (kind, ino): Target, span: Span) -> Result<()> {
         let path = self.state.lock().inodes.get(ino)?.stat.path.clone();
-        let is_sqlite = span == SQLITE_IN_USE && path.as_bytes().ends_with(b"-shm");
-        if kind != LockKind::Bytes
-            || !(is_sqlite || span == LMDB_IN_USE)
-            || !self.is_held_elsewhere(target, span).await?
-        {
+        let mark = Span { exclusive: false, ..span };
+        let is_sqlite = mark == SQLITE_IN_USE && path.as_bytes().ends_with(b"-shm");
+        let was_first = || self.locks.held.lock().get(&target).is_some_and(|it| it.first_use == Some(mark));
+        if kind != LockKind::Bytes || !(is_sqlite || mark == LMDB_IN_USE) || was_first() {
+            return Ok(());
+        } else if span.exclusive || !self.is_held_elsewhere(target, span).await? || was_first() {
+            self.locks.held.lock().entry(target).and_modify(|held| held.first_use = Some(mark));
             return Ok(());
         }
         let remedy = if is_sqlite {
