@@ -154,7 +154,13 @@ fn a_rename_that_is_sent_after_its_claim_has_passed_to_another_makes_no_second_c
 }
 
 /// Renames while the renamer and its node's batches stand still for longer than a lease, and `meanwhile` has its turn.
-async fn held_up(sim: &Sim, from: &str, to: &str, meanwhile: impl Future<Output = ()>) -> Result<(), Error> {
+/// A node that `is_cut_off` stays so until that has ended. Otherwise its batches go on after two seconds.
+async fn held_up(
+    sim: &Sim,
+    (from, to): (&str, &str),
+    is_cut_off: bool,
+    meanwhile: impl Future<Output = ()>,
+) -> Result<(), Error> {
     let (home, slow) = (node(0, 0), open(&sim.with_timeout(ms(30_000)), node(0, 0)).await);
     let uncopied = sim
         .world()
@@ -162,11 +168,46 @@ async fn held_up(sim: &Sim, from: &str, to: &str, meanwhile: impl Future<Output 
     let stopping = async {
         sim.sleep(ms(100)).await;
         slow.stop_for(ms(14_000));
+        let cut = is_cut_off.then(|| sim.world().cut(&[home], &[node(0, 1), node(0, 2)]));
         sim.sleep(ms(11_000)).await;
-        meanwhile.await;
-        sim.world().heal([uncopied]);
+        if let Some([there, back]) = cut {
+            meanwhile.await;
+            sim.world().heal([uncopied, there, back]);
+        } else {
+            let healing = async {
+                sim.sleep(ms(2000)).await;
+                sim.world().heal([uncopied]);
+            };
+            join(meanwhile, healing).await;
+        }
     };
     join(slow.mv(from, to), stopping).await.0
+}
+
+#[test]
+fn the_next_holder_of_a_name_sees_a_rename_that_was_held_up_at_a_node_in_reach() {
+    for (from, to, moved) in [("d/task", "d/late", "d/late"), ("d", "late", "late/task")] {
+        for rival in ["rename", "removal", "creation"] {
+            case(&[THREE], async move |sim| {
+                publish(sim, node(0, 0), "d/task", "data").await;
+                let other = open(sim, node(0, 1)).await;
+                let taking = async {
+                    if rival == "rename" {
+                        assert!(matches!(other.mv("d/task", "taken").await, Err(Error::NotFound(_))));
+                    } else if rival == "removal" {
+                        let claim = other.session.reserve(&Path::file("d/task").unwrap()).await.unwrap();
+                        assert_eq!(text(&other, "d/task").await, None);
+                        claim.release().await.unwrap();
+                    } else {
+                        assert!(matches!(other.session.claim(moved).await, Err(Error::Exists(_))));
+                    }
+                };
+                assert_eq!(held_up(sim, (from, to), false, taking).await, Ok(()), "{from} against {rival}");
+                assert_eq!(text(&other, moved).await.unwrap(), "data");
+                assert_eq!(text(&other, "taken").await, None);
+            });
+        }
+    }
 }
 
 #[test]
@@ -187,7 +228,7 @@ fn a_rename_that_is_held_up_past_its_claim_succeeds_only_if_nobody_came_between(
                         claim.release().await.unwrap();
                     }
                 };
-                let outcome = held_up(sim, from, to, taking).await;
+                let outcome = held_up(sim, (from, to), true, taking).await;
                 assert_eq!(outcome.is_ok(), rival == "none", "{from} against {rival}: {outcome:?}");
             });
         }
@@ -204,7 +245,7 @@ fn a_rename_that_is_held_up_past_its_claim_fails_if_its_target_was_created() {
             other.put("late", "theirs").await.unwrap();
             claim.release().await.unwrap();
         };
-        assert!(matches!(held_up(sim, "task", "late", creating).await, Err(Error::Unavailable(_))));
+        assert!(matches!(held_up(sim, ("task", "late"), true, creating).await, Err(Error::Unavailable(_))));
     });
 }
 
