@@ -28,7 +28,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K26, K129, K130, K165 | `restore`, a rename or a condition replaces an unseen write | Fixed for writes that claim or had returned. Open for simultaneous plain writes and other sites |
 | K27 | Two `set_attrs` pass the limit | Fixed within a site |
 | K28, K134, K146 | Another site's rename or delete misses a change | Not tried |
-| K29 | An earlier `O_TRUNC` erases a slow mount's append | Open; a fix is unfinished |
+| K29 | An earlier `O_TRUNC` erases a slow mount's append | Fixed, but for half a second after a jump of the site's clock |
 | K30, K31 | Gaps around `declare-lost` and in `plait lost` | Not tried |
 | K32 | A last copy behind a gap raises no alarm | Not tried |
 | K33, K159 to K161 | A write stays hidden after a revocation or a loss | Open; argued |
@@ -55,7 +55,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K49 | A marker follows a dropped append | Not reproduced. One half was changed by reading, and the other not tried |
 | K51 | A mount misses that its writes were void | Did not happen in 318 races |
 | K53, K59, K66 | A partial cached file, a skipped log, a file under a directory's name | Fixed |
-| K56, K57 | A held-up rename takes effect late | Open; a fix is unfinished |
+| K56, K57 | A held-up rename takes effect late | Fixed while its node is in reach; open otherwise |
 | K138 to K141, K143, K173 | A mount's stale or unordered answers | Not tried |
 | K144 | Causes do not cross placements | Fixed for `mv`. The rest is open |
 | K145 | S3 leaves files out | Reproduced, not tried |
@@ -79,7 +79,6 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 
 | Patch | State |
 | --- | --- |
-| [K29, K56 and K57](unfinished/held-up-renames.patch) | Their cases pass. Two scripts of the simulator, `a_rename_that_is_held_up_past_its_claim_*`, expect the old outcome and fail. |
 | [False conflicts of resent writes](unfinished/resent-conflicts.patch) | It has a test in the index. No range of seeds has run with it. |
 
 ## Checks that are too loose

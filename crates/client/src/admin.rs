@@ -106,7 +106,7 @@ impl Session {
     /// wait, and fail at the time-out.
     pub async fn site_is_waiting(&self) -> Result<bool> {
         match self.call(Call::Time { is_first: false }).await?.value {
-            Value::Time { site_is_waiting } => Ok(site_is_waiting),
+            Value::Time { site_is_waiting, .. } => Ok(site_is_waiting),
             _ => Err(unexpected()),
         }
     }

@@ -85,6 +85,15 @@ impl Session {
         self.port().inspect(|machine| machine.lead(now))
     }
 
+    /// Makes the next write sort after those that the site's other sessions have finished. It asks only if all answers
+    /// so far were too slow to tell the site's clock.
+    pub async fn catch_up_with_clock(&self) -> Result<()> {
+        if self.port().inspect(Machine::may_lag) {
+            self.call(Call::Time { is_first: false }).await?;
+        }
+        Ok(())
+    }
+
     /// How long the file is after its operations up to `key`, with those that have arrived late.
     pub async fn size_after(&self, path: &Path, key: OrderKey) -> Result<u64> {
         let read = Read::SizeAfter { path: path.clone(), key };

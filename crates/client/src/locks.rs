@@ -147,7 +147,7 @@ impl Session {
 
     /// Waits until no other session may be moving `name`, and makes later views have the moves so far. True if a read
     /// that began with this call may lack one. If it `announces`, each voter first takes that in.
-    pub(crate) async fn outwait_moves(&self, name: &Path, announces: bool) -> Result<bool> {
+    pub(crate) async fn outwait_moves(&self, name: &Path, mut announces: bool) -> Result<bool> {
         let (key, marks) = (LockKey::new(LockKind::Name, name), self.port().inspect(Machine::marks));
         let (deadline, mut attempts) = (self.deadline(), 0);
         loop {
@@ -158,7 +158,10 @@ impl Session {
             } else {
                 return Err(unexpected());
             };
-            if let LockResult::Yes { enough } = lock_result(response)? {
+            let result = lock_result(response)?;
+            // Only that ends a claim whose holder is silent.
+            announces |= result == LockResult::Again;
+            if let LockResult::Yes { enough } = result {
                 return Ok(!are_covered(&enough, &marks));
             } else if self.port().now() >= deadline {
                 return Err(Error::Unavailable(format!("another session is still moving {name:?}")));

@@ -317,6 +317,7 @@ impl<'a> Forger<'a> {
                         wrote,
                         unasked_until,
                         saved,
+                        has_given_up: saved % 3 == 1,
                         is_early: saved % 2 == 1,
                         closing: granted,
                         tests: self.flag()?,

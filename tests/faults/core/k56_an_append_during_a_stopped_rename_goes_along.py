@@ -1,4 +1,3 @@
-# xfail
 """A job rotates a log. Its node stores the rename and cannot copy it for 11 s, and the job is stopped. Another program at the site appends a
 line through an open file. If its `flush` and `close` succeed, the line must be in the log, under the old name or the new.
 With `control`, the job and the copies go on before the append."""

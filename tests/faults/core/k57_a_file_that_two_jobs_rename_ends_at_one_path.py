@@ -1,4 +1,3 @@
-# xfail
 """A job takes a task by renaming it. Its node stores the rename and cannot copy it for 11 s, and the job is stopped. Another job then takes
 the same task. Once all go on, the task must be at one path. With `control`, they go on before the other job begins."""
 

@@ -30,8 +30,8 @@ fn time_of(cx: &Context, answer: Answer) -> Time {
     }
 }
 
-fn tell_time(cx: &mut Context, caller: Caller, answer: Answer) {
-    let value = Value::Time { site_is_waiting: answer == Answer::Waiting };
+fn tell_time(cx: &mut Context, voter: &Voter, caller: Caller, answer: Answer) {
+    let value = Value::Time { site_is_waiting: answer == Answer::Waiting, clock: voter.clock(cx) };
     let result = match answer {
         Answer::Alone => Err(Error::Unavailable("no node could store it on two machines".into())),
         _ => Ok(Response { time: time_of(cx, answer), ..value.into() }),
@@ -94,7 +94,7 @@ impl Openings {
 
     pub fn ask_time(&mut self, cx: &mut Context, voter: &mut Voter, (conn, id): Caller, is_first: bool) {
         match self.clock.recent(cx, voter).filter(|_| !is_first) {
-            Some(answer) => tell_time(cx, (conn, id), answer),
+            Some(answer) => tell_time(cx, voter, (conn, id), answer),
             None => {
                 let ticket = voter.draw_ticket(cx);
                 self.clock.ask(cx, (conn, Some(id)), ticket, is_first)
@@ -114,7 +114,7 @@ impl Openings {
     pub fn advance(&mut self, cx: &mut Context, voter: &Voter) {
         for ((conn, call), answer) in self.clock.take_answers(cx, voter) {
             if let Some(id) = call {
-                tell_time(cx, (conn, id), answer);
+                tell_time(cx, voter, (conn, id), answer);
             } else if let Some(machine) = self.machines.remove(&conn) {
                 welcome(cx, voter, conn, &machine, answer);
             }

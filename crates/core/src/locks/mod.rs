@@ -34,7 +34,7 @@ pub use self::fence::Turn;
 use self::pending_writes::{Ends, PendingWrites};
 use self::polls::{Asker, Decision, Polls};
 use self::read_leases::ReadLeases;
-use self::recent::Recent;
+use self::recent::{Recent, YOUNG};
 use self::voter::LockVoter;
 use self::voter_groups::VoterGroups;
 use crate::lane::read_barrier::{GIVE_UP_AFTER, ReadBarrier};
@@ -175,7 +175,9 @@ impl Locks {
                 self.recent.note(cx.now(), caller.0, key, &telling);
                 wanting = (telling.want.is_some() || telling.tests)
                     .then(|| (basis.fresh.then(|| voter.draw_ticket(cx)), basis));
-                (key, Question::Tell { telling, expired: Vec::new() })
+                let claims = telling.want.is_some() && !key.kind.is_on_file();
+                let pending_write = claims.then(|| self.pending_writes.up_to(cx, cx.now() + YOUNG));
+                (key, Question::Tell { telling, expired: Vec::new(), pending_write })
             }
             LockCall::Check(grant) => {
                 (grant.key, Question::Check { granted: grant.version, time: 0, pending_write: None })
@@ -235,6 +237,9 @@ impl Locks {
                 Turn::Refuse(op, Refusal::anywhere(Error::Invalid(reason)))
             }
             Turn::Write(mut op) => {
+                if op.locks.iter().any(|grant| !grant.key.kind.is_on_file()) {
+                    self.pending_writes.begin(cx.now(), conn, BTreeSet::new());
+                }
                 self.recent.strike(cx.now(), conn, &mut op);
                 Turn::Write(op)
             }
@@ -311,22 +316,17 @@ impl Locks {
             turns.extend(fence.take_turns().into_iter().map(|turn| (conn, turn)));
             let (grants, (time, last)) = fence.next_questions();
             let time = tame(cx, voter, time);
-            // A late write to a new name sorts before the next creator's, which replaces it.
             let is_on_file = |grant: &Grant| grant.key.kind.is_on_file();
             let on_files = grants.iter().filter(|grant| is_on_file(grant));
             let voters: BTreeSet<_> =
                 on_files.flat_map(|grant| voter_groups.of(lock_of(holder, grant.key).0)).copied().collect();
             if !voters.is_empty() {
-                fence.pending_write = Some(self.pending_writes.begin(conn, voters));
+                fence.pending_write = Some(self.pending_writes.begin(cx.now(), conn, voters));
             }
             for grant in grants {
-                let pending_write = fence.pending_write.filter(|_| is_on_file(&grant));
-                let pending_write = pending_write.map(|number| PendingWrite {
-                    home: cx.me(),
-                    process: cx.incarnation(),
-                    number,
-                    last,
-                });
+                let all = self.pending_writes.up_to(cx, cx.now());
+                let number = fence.pending_write.filter(|_| is_on_file(&grant));
+                let pending_write = Some(number.map_or(all, |number| PendingWrite { number, last, ..all }));
                 let question = Question::Check { granted: grant.version, time, pending_write };
                 self.polls.begin(
                     cx,
@@ -353,8 +353,8 @@ impl Locks {
         appended: impl Fn(ConnId) -> Option<Ends>,
     ) {
         self.pending_writes.advance(cx, voter, sealed, |conn, number| {
-            let is_fenced =
-                self.fences.get(&conn).is_some_and(|(_, fence)| fence.pending_write == Some(number));
+            let has_it = |fence: &Fence| number.is_none() || fence.pending_write == number;
+            let is_fenced = self.fences.get(&conn).is_some_and(|(_, fence)| has_it(fence));
             appended(conn).filter(|_| !is_fenced)
         });
     }

@@ -1,11 +1,14 @@
 //! Tells voters when the writes that they let through are no longer on their way.
 //!
 //! Until then such a write may be in this process's memory or on this disk alone, where no read barrier finds it.
+//! Their numbers follow the clock, so that one can stand for all writes up to a time that is yet to come.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::{NodeId, Offset};
-use plait_protocol::wire::locks::LockMessage;
+use plait_protocol::Now;
+use plait_protocol::wire::client::Seq;
+use plait_protocol::wire::locks::{LockMessage, PendingWrite};
 use plait_protocol::wire::peer::Message;
 
 use crate::lane::read_barrier::ReadBarrier;
@@ -39,24 +42,40 @@ fn tell(cx: &mut Context, voter: NodeId, process: u64, below: u64) {
 }
 
 impl PendingWrites {
-    /// Numbers a connection's writes that are about to be put to these voters.
-    pub fn begin(&mut self, conn: ConnId, voters: BTreeSet<NodeId>) -> u64 {
-        self.last += 1;
+    /// Numbers a connection's writes that are about to be put to these voters. Those under a claim have none to tell
+    /// unasked.
+    pub fn begin(&mut self, now: Now, conn: ConnId, voters: BTreeSet<NodeId>) -> u64 {
+        self.last = self.number_at(now);
         self.open.insert(self.last, Open { conn, voters, ends: None });
         self.last
     }
 
-    pub fn are_open(&self) -> bool {
-        !self.open.is_empty()
+    fn number_at(&self, time: Now) -> u64 {
+        (time.as_nanos() as u64).max(self.last + 1)
     }
 
-    fn first_open(&self) -> u64 {
-        self.open.keys().next().map_or(self.last + 1, |&first| first)
+    /// Stands for all that begin until then.
+    pub fn up_to(&self, cx: &Context, time: Now) -> PendingWrite {
+        PendingWrite {
+            home: cx.me(),
+            process: cx.incarnation(),
+            number: self.number_at(time),
+            last: Seq::MAX,
+        }
+    }
+
+    /// Whether any are, under a lock on a file.
+    pub fn are_open(&self) -> bool {
+        self.open.values().any(|open| !open.voters.is_empty())
+    }
+
+    fn first_open(&self, now: Now) -> u64 {
+        self.open.keys().next().map_or(self.number_at(now), |&first| first)
     }
 
     pub fn asked(&mut self, cx: &mut Context, voter: NodeId, process: u64) {
         if process == cx.incarnation() {
-            tell(cx, voter, process, self.first_open());
+            tell(cx, voter, process, self.first_open(cx.now()));
         } else if self.has_rounded_up {
             tell(cx, voter, process, u64::MAX);
         } else {
@@ -65,23 +84,24 @@ impl PendingWrites {
         }
     }
 
-    /// `appended` gives the ends for a pending write none of whose writes waits outside a lane.
+    /// `appended` gives the ends for a pending write none of whose writes waits outside a lane. It gets the number of one
+    /// that a fence has begun.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         voter: &mut Voter,
         sealed: Ends,
-        appended: impl Fn(ConnId, u64) -> Option<Ends>,
+        appended: impl Fn(ConnId, Option<u64>) -> Option<Ends>,
     ) {
         for (&number, open) in self.open.iter_mut().filter(|(_, open)| open.ends.is_none()) {
-            open.ends = appended(open.conn, number);
+            open.ends = appended(open.conn, (!open.voters.is_empty()).then_some(number));
         }
         let is_sealed = |open: &Open| open.ends.is_some_and(|[a, b]| a <= sealed[0] && b <= sealed[1]);
         let mut voters = BTreeSet::new();
         while let Some(first) = self.open.first_entry().filter(|first| is_sealed(first.get())) {
             voters.extend(first.remove().voters);
         }
-        voters.into_iter().for_each(|node| tell(cx, node, cx.incarnation(), self.first_open()));
+        voters.into_iter().for_each(|node| tell(cx, node, cx.incarnation(), self.first_open(cx.now())));
         if self.read_barrier.take_if(|read_barrier| read_barrier.advance(cx, voter)).is_some() {
             self.has_rounded_up = true;
             std::mem::take(&mut self.askers).into_iter().for_each(|(node, old)| self.asked(cx, node, old));

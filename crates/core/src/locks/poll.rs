@@ -93,7 +93,8 @@ impl Poll {
             _ => voter_group.iter().any(awaits),
         };
         if is_free && matches!(self.question, Question::Test(_)) {
-            Tally::Yes(handover, floors)
+            // A rename may be on its way, until someone has ended the claim.
+            if self.lock.0.is_on_file() { Tally::Yes(handover, floors) } else { Tally::No(LockResult::Again) }
         } else if self.amend(expired) {
             Tally::Amended
         } else if waits {

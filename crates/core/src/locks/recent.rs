@@ -1,5 +1,5 @@
 //! The claims that each connection has just asked for. A write need not ask their voter groups again, since no voter can have
-//! ended a hold that is so young. If the write is then held up, its session finds that out when it gives the claim up.
+//! ended a hold that is so young. If the write is then held up, the next holder [waits](super::pending_writes) for it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use plait_protocol::wire::locks::{Grant, LEASE, LockKey, LockKind, Telling, Vers
 
 use crate::state::io::ConnId;
 
-const YOUNG: Duration = Duration::from_millis(LEASE.as_millis() as u64 / 100);
+pub const YOUNG: Duration = Duration::from_millis(LEASE.as_millis() as u64 / 100);
 
 struct Want {
     version: Version,

@@ -100,10 +100,11 @@ impl Table {
 
     pub fn vote(&mut self, lock: LockId, session: SessionId, question: Question) -> Verdict {
         match question {
-            Question::Tell { telling, expired } => {
+            Question::Tell { telling, expired, pending_write } => {
                 expired.into_iter().for_each(|(other, version)| self.expire(lock, other, version));
                 let (tests, verdict) =
                     (telling.tests && telling.want.is_none(), self.tell(lock, session, telling));
+                self.note_claimed_write((lock, session), pending_write);
                 self.note_mover((lock, session));
                 match verdict {
                     Verdict::Yes(_) if tests => self.test(lock, session, Span::IN_PLACE),
@@ -121,7 +122,10 @@ impl Table {
                     return Verdict::Unknown;
                 }
                 (entry.heard, entry.hold.time) = (clock, entry.hold.time.max(time));
-                pending_write.into_iter().for_each(|pending_write| self.pass(lock, session, pending_write));
+                match pending_write {
+                    Some(pending_write) if lock.0.is_on_file() => self.pass(lock, session, pending_write),
+                    _ => self.note_claimed_write((lock, session), pending_write),
+                }
                 Verdict::Yes(Handover::default())
             }
             Question::Check { .. } => Verdict::Unknown,
@@ -145,21 +149,52 @@ impl Table {
     fn test(&mut self, lock: LockId, session: SessionId, span: Span) -> Verdict {
         match self.conflicts(lock, session, span) {
             conflicts if !conflicts.is_empty() => Verdict::Conflicts(conflicts),
-            _ if lock.0 == LockKind::Name => self.vote(lock, session, Question::Look(Tellers::InReach)),
-            _ => Verdict::Yes(Handover::default()),
+            _ if lock.0 != LockKind::Name => Verdict::Yes(Handover::default()),
+            _ if self.others(lock, session).any(|(_, it)| it.is_unsettled(self.last_read_barrier)) => {
+                Verdict::NotYet
+            }
+            _ => self.vote(lock, session, Question::Look(Tellers::InReach)),
         }
     }
 
     fn pass(&mut self, lock: LockId, session: SessionId, pending_write: PendingWrite) {
         self.passing.insert((lock, session));
         let Hold { pending_writes, passed, .. } = &mut self.entry(lock, session).hold;
-        *passed = pending_write.last.max(*passed);
+        if lock.0.is_on_file() {
+            *passed = pending_write.last.max(*passed);
+        }
         match pending_writes.iter_mut().find(|known| known.process == pending_write.process) {
             Some(known) => {
                 (known.number, known.last) =
                     (known.number.max(pending_write.number), known.last.max(pending_write.last))
             }
             None => pending_writes.push(pending_write),
+        }
+    }
+
+    fn note_claimed_write(&mut self, key: (LockId, SessionId), new: Option<PendingWrite>) {
+        let Some((Entry { hold, .. }, new)) = self.entries.get_mut(&key).zip(new) else { return };
+        match hold.claimed_writes.iter_mut().find(|known| known.process == new.process) {
+            Some(known) => known.number = known.number.max(new.number),
+            None => hold.claimed_writes.push(new),
+        }
+    }
+
+    /// The hold has ended without word of its last writes.
+    fn break_off(&mut self, key @ (lock, session): (LockId, SessionId)) {
+        let Hold { pending_writes, claimed_writes, .. } = &mut self.entry(lock, session).hold;
+        pending_writes.append(claimed_writes);
+        self.passing.insert(key);
+        self.lose_track(key);
+    }
+
+    /// A claim waits for no node that is down. A machine that dies with a job on it would otherwise block that job's names,
+    /// and the renames above them, until an operator came.
+    pub fn give_up_claimed_writes(&mut self, is_down: impl Fn(NodeId) -> bool) {
+        for key in std::mem::take(&mut self.passing) {
+            if self.settle_one(key, |write| !key.0.0.is_on_file() && is_down(write.home)) {
+                self.passing.insert(key);
+            }
         }
     }
 
@@ -236,8 +271,19 @@ impl Table {
     }
 
     fn tell(&mut self, lock: LockId, session: SessionId, telling: Telling) -> Verdict {
-        let Telling { version, granted, held, want, wrote, unasked_until, saved, is_early, closing, .. } =
-            telling;
+        let Telling {
+            version,
+            granted,
+            held,
+            want,
+            wrote,
+            unasked_until,
+            saved,
+            has_given_up,
+            is_early,
+            closing,
+            ..
+        } = telling;
         self.settle_one((lock, session), |pending_write| pending_write.last <= saved);
         let is_known = granted.is_none_or(|granted| self.knows(lock, session, granted));
         let is_new = !self.entries.contains_key(&(lock, session));
@@ -270,9 +316,13 @@ impl Table {
         let hold = &mut entry.hold;
         (hold.version, hold.wrote) = (version, wrote.or(hold.wrote));
         (hold.is_early, hold.closing) = (is_early, closing);
-        if held.is_empty() && !hold.spans.is_empty() && want.is_none() && hold.passed > saved {
-            // The session has given up on a write, which its position does not cover.
-            self.lose_track((lock, session));
+        if held.is_empty() && !hold.spans.is_empty() && want.is_none() {
+            if hold.passed > saved || (has_given_up && !hold.claimed_writes.is_empty()) {
+                // The session has given up on a write, which its position does not cover.
+                self.break_off((lock, session));
+            } else {
+                hold.claimed_writes.clear();
+            }
         }
         let entry = self.entry(lock, session);
         let hold = &mut entry.hold;
@@ -359,7 +409,7 @@ impl Table {
             entry.hold.expired = entry.hold.expired.max(Some(version));
         } else if clock > entry.heard + LEASE {
             entry.expire(version);
-            self.lose_track((lock, session));
+            self.break_off((lock, session));
         }
         self.note_mover((lock, session));
     }
@@ -441,7 +491,7 @@ impl Table {
         });
         self.refusals.retain(|_, (_, at)| self.clock <= *at + SHARERS_YIELD);
         self.movers.retain(|key| self.entries.contains_key(key));
-        abandoned.into_iter().for_each(|key| self.lose_track(key));
+        abandoned.into_iter().for_each(|key| self.break_off(key));
     }
 }
 

@@ -269,6 +269,7 @@ impl LockVoter {
             let is_gone = |at: Position| published.is_some_and(|(_, cut)| cx.is_gone(cut, (at.lane, at.end)));
             self.floor.iter().for_each(|(_, cut)| self.table.sweep(cut, is_ours, is_gone));
             self.table.settle(|pending_write| cx.topology().member(pending_write.home).is_none());
+            self.table.give_up_claimed_writes(|home| !cx.directory().is_up(home));
             for (home, process) in self.table.awaited() {
                 cx.send(home, Message::Locks(LockMessage::Settle { process }));
             }

@@ -123,7 +123,8 @@ impl<W> Session<W> {
         }
         if let Ok(response) = &result {
             self.past.read(&calling.basis, response);
-            if let Value::Time { site_is_waiting: false } = response.value {
+            if let Value::Time { site_is_waiting: false, clock } = response.value {
+                self.heard_clock(clock, calling.since, now);
                 self.heard_time(calling.since);
             }
             let is_dependency = matches!(calling.call, Call::Gather | Call::GatherUnheld)

@@ -194,6 +194,7 @@ impl<W> Locks<W> {
             wrote: *wrote,
             unasked_until: 0,
             saved: 0,
+            has_given_up: self.given_up.is_some(),
             is_early: false,
             closing: *closing,
             tests: false,

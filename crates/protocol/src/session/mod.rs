@@ -83,6 +83,8 @@ pub struct Session<W> {
     patience: Patience,
     /// The site's clock at a known moment.
     clock: (Time, Now),
+    /// How far that may be behind.
+    clock_lag: Time,
     /// It has a time as high as all that was published at about this moment.
     timed: Option<Now>,
     /// When it sent its last greeting.
@@ -136,6 +138,7 @@ impl<W> Session<W> {
             locks: Locks::default(),
             patience: Patience::default(),
             clock: (0, Now::ZERO),
+            clock_lag: 0,
             timed: None,
             greeted: Now::ZERO,
             next_id: 0,

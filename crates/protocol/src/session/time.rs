@@ -13,6 +13,8 @@ use crate::wire::client::Call;
 use crate::{Now, ms};
 
 const RELIED_ON_FOR: Duration = ms(450);
+/// No write is acknowledged and announced sooner after its stamp.
+const SHORTEST_WRITE: Duration = Duration::from_micros(500);
 
 impl<W> Session<W> {
     /// The call that must be answered before a write that starts now is queued, if any.
@@ -49,7 +51,15 @@ impl<W> Session<W> {
     /// that rules it out. A slow answer would otherwise set it back, and its next writes would sort before others' earlier ones.
     pub(super) fn heard_clock(&mut self, clock: Time, asked: Now, now: Now) {
         let estimate = later(self.clock.0, now.saturating_sub(self.clock.1));
-        self.clock = (estimate.clamp(clock, later(clock, now.saturating_sub(asked))), now);
+        let latest = later(clock, now.saturating_sub(asked));
+        let bound = Some(estimate.saturating_add(self.clock_lag)).filter(|&bound| bound >= clock);
+        self.clock = (estimate.clamp(clock, latest), now);
+        self.clock_lag = bound.map_or(latest, |bound| bound.min(latest)) - self.clock.0;
+    }
+
+    /// Whether a write that starts now may sort before one that another session has just finished.
+    pub fn may_lag(&self) -> bool {
+        Duration::from_nanos(self.clock_lag) > SHORTEST_WRITE
     }
 
     /// An answer may have been on its way for long, so it counts from when it was `asked` for.

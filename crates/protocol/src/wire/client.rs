@@ -496,6 +496,8 @@ pub enum Value {
     },
     Time {
         site_is_waiting: bool,
+        /// The site's median clock.
+        clock: Time,
     },
     Status(Box<Status>),
     Inventory(Box<Inventory>),

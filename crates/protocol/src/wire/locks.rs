@@ -171,6 +171,8 @@ pub struct Telling {
     pub unasked_until: Time,
     /// Each of its operations up to here is acknowledged, or stored nowhere.
     pub saved: Seq,
+    /// It has given up on a write that a node may yet store.
+    pub has_given_up: bool,
     /// It reads early, so its writes may be held back for as long as a backlog takes.
     pub is_early: bool,
     /// The version at which it learned of a close that may end the hold, until it knows whether that has.
@@ -303,6 +305,8 @@ pub enum Question {
     Tell {
         telling: Telling,
         expired: Vec<(SessionId, Version)>,
+        /// With the want of a claim, it stands for the writes that will not ask.
+        pending_write: Option<PendingWrite>,
     },
     /// A majority has agreed to this, so a voter that missed the grant takes it too.
     Adopt(Telling),
@@ -377,6 +381,8 @@ pub struct Hold {
     pub expired: Option<Version>,
     /// The writes that it has let through and that may still be on their way: the last of each process.
     pub pending_writes: Vec<PendingWrite>,
+    /// Likewise for a claim. They count only if it ends without word of its writes.
+    pub claimed_writes: Vec<PendingWrite>,
     /// The last operation that it has let through.
     pub passed: Seq,
     /// It has had a tree alone. Those who share that wait for its writes even if it is early.

@@ -202,6 +202,13 @@ impl Volume {
             let cause = std::io::Error::from_raw_os_error(code.code()).to_string().to_lowercase();
             self.lose(&mut sent, format!("an earlier write was refused: {cause}"), code);
         } else {
+            if born.is_some()
+                && matches!(edit, Edit::Append(_))
+                && !sent.witness.ino().is_some_and(|ino| self.has_claim(ino))
+            {
+                // It reads nothing first, so only its stamp puts it after another mount's truncation. It fails if this does.
+                _ = session.catch_up_with_clock().await;
+            }
             let mode =
                 sent.witness.ino().and_then(|ino| Some(self.state.lock().inodes.get(ino).ok()?.stat.mode));
             let started = match (&sent.witness, edit) {
