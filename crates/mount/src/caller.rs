@@ -88,6 +88,14 @@ impl Syscalls {
         self.of(thread).is_some_and(|(number, _)| number == libc::SYS_close)
     }
 
+    /// Whether it is seen to copy from the kernel's pages.
+    pub fn splices(&self, thread: u32) -> bool {
+        matches!(
+            self.of(thread),
+            Some((libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range, _))
+        )
+    }
+
     /// How it is seen to make a name, if it finds that free.
     pub fn creates(&self, thread: u32) -> Option<Creation> {
         let has = |flags: u64, flag: i32| flags & flag as u64 != 0;

@@ -17,6 +17,11 @@ It takes appends at two sites; the case uses a short partition to fix their orde
 **Cause.** `check_place` in crates/mount/src/volume/files/shifts.rs checks only a read that starts exactly where the last one ended. bash reads 4 KiB and seeks back to the
 end of the line, so none of its reads does. `fetch` in read.rs skips the check for the kernel's pages. And equal bytes in the last 4 KiB count as proof that nothing has moved.
 
-**Fix.** Open. Not tried. Read a file that several writers append to with `plait cat` or `plait tail -f`, or from a snapshot.
+**Fix.** A handle keeps a hash of all that it has read without a gap. A read from within the last one counts as going on. If the last 4 KiB recur where the file's growth could have moved them, and an append has come late, the whole run is read again and compared.
+A read of pages is checked if its caller is seen in `sendfile`, `splice` or `copy_file_range`. Checking them all would kill a program with a mapping.
 
-**Test.** The case of this name.
+It stays open for a splicer that the mount cannot trace, or whose pages another reader fetches anew. The kernel then sends no request for the first one.
+
+**Cost.** Each byte that is read is hashed. Each read of pages looks at its caller in `/proc`.
+
+**Test.** The case of this name. Its variant `beside` is marked.

@@ -1,8 +1,9 @@
-# xfail
+# also: beside; xfail
 """A reader whose bytes a late append has moved must get `ESTALE`, or else one state of the file.
 
 Three readers stop halfway while another site's append lands at the file's start: bash's `while read`, `sendfile`,
 and `read` in lines that repeat. The control reads with plain `read` in lines that differ.
+With `beside`, another descriptor splices the whole file before the first goes on.
 """
 
 import errno
@@ -68,6 +69,9 @@ for reader in readers.values():
     next(reader)
 dev("heal")
 os.getxattr(MNT, f"user.plait.after.{token}")
+if "beside" in sys.argv:
+    with open(MNT / "sendfile", "rb") as other:
+        os.sendfile(os.memfd_create("copy"), other.fileno(), 0, 1 << 20)
 for name, reader in readers.items():
     got, old = attempt(reader.__next__), files[name]
     assert (MNT / name).read_bytes() == LATE + old, "the append did not land first"

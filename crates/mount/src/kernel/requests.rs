@@ -267,7 +267,10 @@ impl Filesystem for Kernel {
         // Only a read into the kernel's pages has no owner.
         match owner {
             Some(_) => show!(self, request, reply, |volume| file?.read(range).await),
-            None => serve_now!(self, request, reply, |_volume| file?.read_pages(range).await),
+            None => {
+                let splices = !self.volume.session.is_snapshot() && self.syscalls.splices(request.pid());
+                serve_now!(self, request, reply, |_volume| file?.read_pages(range, splices).await)
+            }
         }
     }
 

@@ -19,6 +19,7 @@ use plait_model::Ranges;
 use tokio::sync::watch;
 
 use super::pages::FileVersion;
+use super::shifts::Delivery;
 use crate::errors::{Result, ensure};
 use crate::version::Version;
 use crate::volume::{OpenFile, Volume};
@@ -154,15 +155,16 @@ impl Volume {
 }
 
 impl OpenFile {
-    pub async fn read_pages(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
+    pub async fn read_pages(&self, range: Range<u64>, splices: bool) -> Result<Vec<Bytes>> {
         let (volume, ino) = (&self.volume, self.ino);
         let _reading = self.begin_reading();
         // A write to the file waits for this, with its lock held.
         if volume.end_append_if(|held| held == ino) {
             volume.await_append(0).await;
         }
+        let delivery = if splices { Delivery::Spliced } else { Delivery::Mapped };
         let (parts, _) =
-            self.fetch(range.clone(), volume.version_for_pages(ino, range.clone()), false).await?;
+            self.fetch(range.clone(), volume.version_for_pages(ino, range.clone()), delivery).await?;
         let end = range.start + parts.iter().map(|part| part.len() as u64).sum::<u64>();
         if end < range.end && volume.may_be_too_long(ino) {
             // It would fill the rest with zeros.

@@ -8,6 +8,7 @@ use fuser::Errno;
 use plait_model::limits;
 use plait_model::query::Lineage;
 
+use super::shifts::Delivery;
 use crate::errors::Result;
 use crate::inodes::{Inode, Link};
 use crate::version::Version;
@@ -95,7 +96,7 @@ impl Volume {
 
 impl OpenFile {
     pub async fn read(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
-        let (parts, from) = self.fetch(range, self.volume.version_now(self.ino), true).await?;
+        let (parts, from) = self.fetch(range, self.volume.version_now(self.ino), Delivery::Direct).await?;
         if let Some((_, size)) = from {
             self.volume.tell_size(self.ino, size).await;
         }
@@ -103,12 +104,11 @@ impl OpenFile {
     }
 
     /// Also gives the lineage and size of the file that the bytes are from, unless they are this mount's alone.
-    /// `is_direct` if they go to the program, and not to the kernel's pages.
     pub(super) async fn fetch(
         &self,
         range: Range<u64>,
         version: impl Future<Output = Result<Arc<Version>>>,
-        is_direct: bool,
+        delivery: Delivery,
     ) -> Result<(Vec<Bytes>, Option<(Lineage, u64)>)> {
         let volume = &self.volume;
         let kept = match &volume.state.lock().inodes.get(self.ino)?.link {
@@ -127,9 +127,9 @@ impl OpenFile {
                 range.clone(),
             );
             parts = reading.await?;
-            if is_direct {
-                self.check_place(&version, &range).await?;
-                self.mark(&version.stat, range.start, &parts);
+            if delivery != Delivery::Mapped {
+                self.check_place(&version, range.start, delivery).await?;
+                self.mark(&version.stat, range.start, &parts, delivery);
             }
         }
         let mut state = volume.state.lock();
