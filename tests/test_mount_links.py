@@ -430,3 +430,34 @@ def test_python_and_the_command_change_no_bytes_until_the_other_name_is_gone(
     arden.publish()
     change()
     eventually(lambda: arden.get("a") == {"truncate": b"o", "r+b": b"!ld"}.get(how, b"old!"))
+
+
+def test_a_name_can_be_linked_while_the_files_other_name_is_removed(mount):
+    def poll(path, until):
+        while not until.done():
+            assert path.stat().st_nlink in (1, 2, 3)
+
+    top = mount("arden", "--no-read-leases")
+    (top / "d").mkdir()
+    with ThreadPoolExecutor(4) as pool:
+        for number in range(100):
+            gone, kept, new = top / f"{number}", top / f"d/{number}", top / f"d/{number}.new"
+            kept.touch()
+            os.link(kept, gone)
+            removal = pool.submit(gone.unlink)
+            polls = [pool.submit(poll, kept, removal) for _ in range(3)]
+            os.link(kept, new)
+            for call in removal, *polls:
+                call.result()
+            new.unlink()
+            assert kept.stat().st_nlink == 1
+
+
+def test_an_open_file_can_be_linked_while_it_has_a_name_that_its_mount_has_not_seen(mount):
+    one, two = mount(), mount()
+    (one / "a").write_text("data")
+    os.link(one / "a", one / "b")
+    with opened(two / "a", os.O_RDONLY) as file, opened(two, os.O_RDONLY) as top:
+        (two / "a").unlink()
+        os.link(f"/proc/self/fd/{file}", "c", dst_dir_fd=top)
+    assert (one / "c").read_text() == "data"

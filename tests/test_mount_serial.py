@@ -152,14 +152,10 @@ def play(rng, pool, tops, local):
                 return turn
             steps, state = list(zip(numbers, calls, outcomes, strict=True)), state_of(witness)
             longer = [[*order, *more] for order in orders for more in orders_of(steps)]
-            earlier, orders = orders, distinct(local, longer, state)
+            orders = distinct(local, longer, state)
             # An unlock cannot report a refused write, so the `close` does.
             if not orders and "ESTALE" in [it.call("close") for it in programs]:
                 return turn
-            others = [it for it in steps if (it[1][0], it[2]) != ("link", "ENOENT")]
-            shorter = [[*order, *more] for order in earlier for more in orders_of(others)]
-            if not orders and tops[0] == tops[1] and distinct(local, shorter, state):
-                pytest.xfail("a known issue, in a race: the kernel counts no link of a file that has one")
             assert orders, f"no order of {steps} after {longer[0][: -len(steps)]} gives {state}"
     assert [state_of(top) for top in tops] == [state] * len(tops)
     return turn + 1

@@ -10,7 +10,7 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
 use rustix::io::Errno;
 use tokio::sync::oneshot;
 
@@ -73,8 +73,8 @@ impl Root {
         move || is_at(device, &dir).then(|| call(&dir.join(OsStr::from_bytes(path.as_bytes()))))
     }
 
-    /// Has the kernel ask for a file's attributes. Gives the size that it has afterwards, unless it finds another inode.
-    pub async fn refresh_size(&self, path: &plait_client::Path, ino: u64) -> Option<u64> {
+    /// Has the kernel ask for a file's attributes. Gives those that it has afterwards, unless it finds another inode.
+    pub async fn refresh(&self, path: &plait_client::Path, ino: u64) -> Option<Statx> {
         let refresh = |path: &Path| {
             let file =
                 rustix::fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
@@ -82,7 +82,7 @@ impl Root {
             stat(AtFlags::STATX_FORCE_SYNC).and_then(|_| stat(AtFlags::STATX_DONT_SYNC))
         };
         let found = self.calls.run_internal(None, self.on(path, refresh)).await??.ok()?;
-        (found.stx_ino == ino).then_some(found.stx_size)
+        (found.stx_ino == ino).then_some(found)
     }
 
     /// Has the kernel look a name up with its directory locked. True if it has found the name free.

@@ -12,7 +12,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::errors::Result;
 use crate::times::system_time;
-use crate::volume::{Asker, Keep, NAME, Node, Obstacle, OpenDir, Space, User, Volume};
+use crate::volume::{Asker, Keep, NAME, Node, Obstacle, OpenDir, SAFE_COUNT, Space, User, Volume};
 
 /// Programs size their buffers by this.
 const BUFFER: u32 = 256 << 10;
@@ -30,6 +30,14 @@ pub struct Attributes {
 impl Attributes {
     pub fn new(volume: Arc<Volume>) -> Self {
         Self { volume }
+    }
+
+    /// Those that go with a name, and how long they last. No program sees the ones that do not.
+    fn of_entry(&self, node: &Node, keep: Keep) -> (FileAttr, Duration) {
+        match self.volume.is_unsafe_count(node.ino, node.links) {
+            true => (FileAttr { nlink: SAFE_COUNT, ..self.of(node) }, Duration::ZERO),
+            false => (self.of(node), keep.attributes),
+        }
     }
 
     fn of(&self, Node { ino, stat, links, linked_at }: &Node) -> FileAttr {
@@ -98,7 +106,10 @@ answers! {
     reply: ReplyOpen, (flags, handle) => (FopenFlags, FileHandle), _ => reply.opened(handle, flags);
     reply: ReplyEntry, node => Node, attrs => reply.answer(Ok((Some(node), Keep::default())), attrs);
     reply: ReplyEntry, (node, keep) => (Option<Node>, Keep), attrs => match node {
-        Some(node) => reply.entry_with_ttls(&keep.attributes, &keep.name, &attrs.of(&node), Generation(0)),
+        Some(node) => {
+            let (attributes, lasting) = attrs.of_entry(&node, keep);
+            reply.entry_with_ttls(&lasting, &keep.name, &attributes, Generation(0))
+        }
         None if keep.name.is_zero() => reply.error(Errno::ENOENT),
         None => {
             // The inode zero is a miss that the kernel may keep.
@@ -114,7 +125,8 @@ answers! {
             }
             match Some(name).filter(|&name| name != "." && name != "..").and_then(|it| attrs.volume.lookup_leased(asker, parent, it)) {
                 Some((Some(node), keep)) => {
-                    reply.add_with_ttls(next, name, &keep.attributes, &keep.name, &attrs.of(&node), Generation(0))
+                    let (attributes, lasting) = attrs.of_entry(&node, keep);
+                    reply.add_with_ttls(next, name, &lasting, &keep.name, &attributes, Generation(0))
                 }
                 _ => reply.add_without_attr(INodeNo(ino), next, file_type(kind), name),
             };

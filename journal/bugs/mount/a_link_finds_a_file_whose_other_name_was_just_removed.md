@@ -4,8 +4,11 @@
 
 **How it showed.** Twice, where two programs shared a mount. One removed or replaced a name of a hard link, and a `link` of the remaining name failed. Nothing was lost.
 
-**Cause.** By reading: the kernel had counted one link, and the removal made that none. It then ignored the look-up's count, since another call overlapped it, and Linux links no file without a name.
+**Cause.** Linux links no file whose count of links is zero, and subtracts one when the remover wakes. The count was 1 if the mount had not shown the other name yet, or if another call had already brought the count from after the removal.
 
-**Fix.** Open. Not tried. The mount would have to prove the count as it does [the size](../../the-kernels-size.md). Repeat the call.
+**Fix.** Before it removes a name of a file that lives on, the mount makes the kernel take a count of at least 2, and reads that back. Until 2 s after the removal it lets the kernel take no lower one. `stat` still gets the true count, in an answer that the kernel is made to ignore.
+A call of the mount's own could mark the remover's waking exactly, but would make an unmount that follows at once fail as busy. Behind `/dev/fd/N` the first step is not possible.
 
-**Test.** `tests/test_mount_serial.py` ends as an expected failure when it meets this.
+**Cost.** A look-up and a `stat` within the machine for each such removal. The kernel keeps no attributes of that file for 2 s.
+
+**Test.** `test_a_name_can_be_linked_while_*` and `test_an_open_file_can_be_linked_while_*` in `tests/test_mount_links.py`, one for each cause.

@@ -11,7 +11,7 @@ mod unconfirmed;
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use fuser::Errno;
 use plait_client::{Kind, Path, Stat};
@@ -52,6 +52,10 @@ pub struct Inode {
     pub is_uneven: bool,
     /// The site had other names of its file, when this mount was last about to remove one.
     pub lives_on: bool,
+    /// Each request that is removing one of its names has a clone.
+    pub removals: Arc<()>,
+    /// By then the kernel has counted the last such removal, if that left the file a name.
+    pub counted_down_by: Option<Instant>,
     /// Where its file was, when this mount renamed another onto it. A site that had not seen that may have moved it away.
     pub replaced: Option<Target>,
     /// When this mount last linked it.
@@ -85,6 +89,8 @@ impl Inode {
             has_had_linked_names: false,
             is_uneven: false,
             lives_on: false,
+            removals: Arc::default(),
+            counted_down_by: None,
             replaced: None,
             linked_at: None,
             unlinked: 0,
@@ -103,6 +109,11 @@ impl Inode {
     /// How many names it has.
     pub fn links(&self) -> u32 {
         u32::from(self.is_named()) + self.linked_names.len() as u32
+    }
+
+    /// Whether the kernel may be about to count one link less, though the file lives on.
+    pub fn is_losing_a_link(&self) -> bool {
+        self.counted_down_by.is_some_and(|by| Arc::strong_count(&self.removals) > 1 || Instant::now() < by)
     }
 
     /// How many references the kernel has.

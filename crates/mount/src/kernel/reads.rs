@@ -1,6 +1,7 @@
 //! The requests whose answers the kernel may keep.
 
 use std::ffi::OsStr;
+use std::time::Duration;
 
 use fuser::*;
 use rustix::fs::OFlags;
@@ -8,10 +9,10 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::{Kernel, open_flags};
 use crate::replies::Answer;
-use crate::volume::{Keep, Node, OpenDir};
+use crate::volume::{Keep, Node, OpenDir, SAFE_COUNT};
 
 impl Kernel {
-    /// Answers one of the mount's own calls with attributes that the kernel then drops, unless their size is due.
+    /// Answers one of the mount's own calls with attributes that the kernel then drops, unless they are due.
     fn answer_internal(&self, ino: Option<u64>, is_found: bool, reply: impl Answer<Node>) {
         let node = ino.filter(|_| self.can_revoke).and_then(|ino| self.volume.known_node(ino, is_found));
         if let Some((node, false)) = &node {
@@ -83,7 +84,7 @@ impl Kernel {
             // It comes from `lseek`, which holds the file's lock.
             self.volume.end_append(ino.0);
         }
-        let (volume, thread) = (self.volume.clone(), request.pid());
+        let (volume, thread, lease) = (self.volume.clone(), request.pid(), self.lease.clone());
         volume.note_request(thread);
         self.answer_with(request, reply, async move {
             volume.await_append(thread).await;
@@ -94,7 +95,16 @@ impl Kernel {
             };
             let found = volume.showing(describe).await;
             volume.drop_older().await;
-            found.map(|node| {
+            found.map(|mut node| {
+                if volume.is_unsafe_count(node.ino, node.links) {
+                    // A `stat` has no handle, and gets the answer even if the kernel does not take it.
+                    if fh.is_some() {
+                        node.links = SAFE_COUNT
+                    } else {
+                        lease.revoke(ino)
+                    }
+                    return (node, Duration::ZERO);
+                }
                 let keep = volume.keep_attributes(thread, &node).unwrap_or_default();
                 (node, keep)
             })

@@ -190,7 +190,8 @@ impl Filesystem for Kernel {
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         self.end_append_at(parent, name);
         change!(self, request, reply, [parent], |volume, name| {
-            volume.unlink(parent.0, &name).await.map(|()| volume.note_replaced(parent.0, &name))
+            let removing = volume.removing((parent.0, &name), volume.unlink(parent.0, &name));
+            removing.await.map(|()| volume.note_replaced(parent.0, &name))
         });
     }
 
@@ -216,7 +217,7 @@ impl Filesystem for Kernel {
         let locked = [parent, new_parent, self.child_of(parent, name), self.child_of(new_parent, new_name)];
         change!(self, request, reply, locked, |volume, name, new_name| {
             let (from, to) = ((parent.0, &*name), (new_parent.0, &*new_name));
-            volume.moving(from, to, volume.clone().rename(from, to, flags)).await
+            volume.removing(to, volume.moving(from, to, volume.clone().rename(from, to, flags))).await
         });
     }
 

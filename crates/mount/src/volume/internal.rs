@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 
-use super::{Node, Volume};
+use super::{Node, SAFE_COUNT, Volume};
 
 impl Volume {
     pub fn is_internal(&self, thread: u32) -> bool {
@@ -15,7 +15,7 @@ impl Volume {
         self.state.lock().inodes.at(&path)
     }
 
-    /// What the mount last saw of an inode, and whether the kernel is to take its size. If not, that is the kernel's own.
+    /// What the mount last saw of an inode, and whether the kernel is to take that. The size is the kernel's own unless one is due.
     /// `is_found` counts a look-up of it.
     pub fn known_node(&self, ino: u64, is_found: bool) -> Option<(Node, bool)> {
         let inodes = &mut self.state.lock().inodes;
@@ -23,10 +23,14 @@ impl Volume {
         let (mut node, open) = (Node::of(ino, inode), &inode.open);
         let due = open.due_size.map(|due| due.max(open.sizes.most_written()));
         node.stat.size = due.unwrap_or(open.kernel_size);
+        let is_losing = inode.is_losing_a_link();
+        if is_losing {
+            node.links = node.links.max(SAFE_COUNT);
+        }
         if is_found {
             inodes.remember(&node.stat);
         }
-        Some((node, due.is_some()))
+        Some((node, due.is_some() || is_losing))
     }
 
     pub fn is_closed_file(&self, node: &Node) -> bool {

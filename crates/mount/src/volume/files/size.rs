@@ -135,11 +135,11 @@ impl Volume {
                     .await;
             }
             self.with_open(ino, |open| open.due_size = Some(size))?;
-            let asking = root.refresh_size(&node.stat.path, ino);
+            let asking = root.refresh(&node.stat.path, ino);
             let Ok(taken) = tokio::time::timeout(FIRST_PATIENCE * (1 << tries), asking).await else {
                 continue;
             };
-            let taken = taken.ok_or(Errno::ESTALE)?;
+            let taken = taken.ok_or(Errno::ESTALE)?.stx_size;
             let is_right = self.with_open(ino, |open| {
                 open.sizes.end_proof(Bounds::exactly(taken));
                 open.kernel_size = taken;

@@ -20,6 +20,14 @@ impl Volume {
     async fn name_of(&self, ino: u64) -> Result<Path> {
         let node = self.node_or_last(ino).await?;
         aliases::refuse(&node.stat)?;
+        // The kernel tries what has the path now.
+        let is_gone = self
+            .state
+            .lock()
+            .inodes
+            .get(ino)
+            .map(|it| matches!(it.link, Link::Stale) && it.open.handles() == 0)?;
+        ensure(!is_gone, Errno::ESTALE)?;
         ensure(node.links > 0, Errno::ENOENT).map(|()| node.stat.path)
     }
 
@@ -52,14 +60,6 @@ impl Volume {
             names.iter().for_each(|(name, _)| self.state.lock().cache.doubt(name));
             let (occupant, source) =
                 futures::try_join!(self.find_reserved(parent, to, &claim), self.node_or_last(ino))?;
-            // The kernel tries what has the path now.
-            let is_gone = self
-                .state
-                .lock()
-                .inodes
-                .get(ino)
-                .map(|it| matches!(it.link, Link::Stale) && it.open.handles() == 0)?;
-            ensure(!is_gone, Errno::ESTALE)?;
             if source.links > 0 && source.stat.path == from {
                 ensure(occupant.is_none(), Errno::EEXIST)?;
                 let links = self.session.claim_links(&source.stat).await.map_err(errno)?;

@@ -82,6 +82,9 @@ impl Volume {
         let is_relisted = names.first().is_none_or(|now| now.ties.names() != own.ties.names());
         let lives_on = names.len() > 1 || is_relisted;
         self.state.lock().inodes.get(ino)?.lives_on = lives_on;
+        if lives_on {
+            self.raise_link_count(ino, path).await;
+        }
         let handed = if lives_on && self.open_at(path).is_some() {
             self.reach_new_linked_names(ino).await
         } else if is_relisted || !are_level(&names) {

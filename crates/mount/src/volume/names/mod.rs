@@ -6,6 +6,7 @@ mod claims;
 mod closes;
 mod implicit;
 mod link;
+mod link_counts;
 mod linked_names;
 mod listing;
 mod lookup;
@@ -25,6 +26,7 @@ use plait_client::{Claim, Hold, Path};
 
 pub use self::changes::ChangeClaim;
 pub use self::closes::Closes;
+pub use self::link_counts::SAFE_COUNT;
 pub use self::listing::OpenDir;
 use self::pins::Pins;
 use crate::caller::Creation;
