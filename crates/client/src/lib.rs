@@ -45,6 +45,7 @@ mod site;
 mod snapshots;
 mod stepping;
 mod unsaved;
+mod uptime;
 mod walk;
 mod watch;
 mod write;

@@ -1,7 +1,7 @@
 //! Opening and closing a session, and the calls that wait for its writes to spread.
 
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use plait_model::access::SessionKey;
 use plait_model::snapshot::ContainerAt;
@@ -14,6 +14,7 @@ use plait_protocol::{Error, Now};
 use tokio::sync::oneshot;
 
 use crate::port::{self, Calling, Machine, Port, Waiter};
+use crate::uptime::uptime;
 use crate::{Result, link};
 
 #[derive(Clone, Debug)]
@@ -105,8 +106,8 @@ impl Session {
     }
 
     pub(crate) async fn open(config: &ClientConfig, container: &str, options: Options) -> Result<Self> {
-        let epoch = Instant::now();
-        let (key, clock) = (SessionKey(rand::random()), move || epoch.elapsed());
+        let epoch = uptime();
+        let (key, clock) = (SessionKey(rand::random()), move || uptime().saturating_sub(epoch));
         let (port, opening) = Self::on_host(link::host_name(), key, container, options, clock)?;
         tokio::spawn(link::run(port, config.clone()));
         opening.await.inspect(|session| _ = session.0.config.get_or_init(|| config.clone()))
