@@ -30,7 +30,7 @@ impl Volume {
         empties: bool,
     ) -> Result<ChangeClaim> {
         while let Some(path) = self.path_of(ino)?.filter(|path| !path.is_root()) {
-            if !self.names.is_close_to_open() || self.has_claim(ino) {
+            if self.has_claim(ino) {
                 self.look_to_change(ino, &path).await?;
                 self.check_linked_names(ino, empties, None).await?;
                 break;
