@@ -40,6 +40,8 @@ pub struct WriteState {
     /// The first write that the site refused.
     refusal: Option<String>,
     refusals: u64,
+    /// The session has known the site's clock since the operations up to here were made.
+    timed: Seq,
     fence: Fence,
     closed: bool,
 }
