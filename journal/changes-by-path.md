@@ -33,7 +33,7 @@ The test first took `link` for one step, and failed on `link("c", "c")` beside a
 ## What the test found with nodes paused and killed
 
 A synced append was missing after another mount's truncation just before it. By reading, a voter that has missed a release makes the next holder stamp its writes up to 0.1 s ahead, and an appender reads nothing first.
-So a claimed change now waits until the site's clock has reached its stamp. The test also met an `EBUSY` for an open file that had only had one of the link's names before. Such a file no longer counts.
+So a claimed change now waits until the site's clock has reached its stamp (`mount/a_synced_append_outlasts_a_truncation_whose_stamp_is_ahead`). The test also met an `EBUSY` for an open file that had only had one of the link's names before. Such a file no longer counts.
 
 ## Cost
 

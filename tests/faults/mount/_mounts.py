@@ -31,6 +31,10 @@ def site_with_mounts(count=2, *options, limit=200):
     return [mount(f"m{k}", *options) for k in range(count)]
 
 
+def send_signal(place, number):
+    _processes[place].send_signal(number)
+
+
 def unmount(place):
     """Gives the mount's exit code."""
     run("fusermount3", "-u", place, check=True)
