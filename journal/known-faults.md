@@ -49,14 +49,16 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K42, K137 | False and missed conflicts | Fixed, except where one node's stream overtakes another's |
 | K43 | A restored site with an old topology denies files | Fixed, except for snapshots of volumes |
 | K44, K142 | Hard links part under plain writes or at two sites | Open; it needs file ids |
-| K45, K54, K55 | `sendfile`'s zeros, and untraced appends | Not tried again |
+| K45, K54, K55 | `sendfile`'s zeros, and untraced appends | Open, with marked tests; argued |
 | K46, K48, K50, K52, K60 | A directory's `flock`, a marker after `ENOSPC`, exit codes of other programs, mtimes | Open; argued |
 | K47, K58, K63, K64 | A lock with two holders, a rename's false error, a wrong status | Not tried |
 | K49 | A marker follows a dropped append | Not reproduced. One half was changed by reading, and the other not tried |
 | K51 | A mount misses that its writes were void | Did not happen in 318 races |
 | K53, K59, K66 | A partial cached file, a skipped log, a file under a directory's name | Fixed |
 | K56, K57 | A held-up rename takes effect late | Fixed while its node is in reach; open otherwise |
-| K138 to K141, K143, K173 | A mount's stale or unordered answers | Not tried |
+| K138 | A suspended mount misses a `close` | Fixed, unless a hypervisor hides the pause |
+| K139, K140, K143, K173 | A mount's stale answers after a put, a false `vouch` or an emptied directory | Not tried |
+| K141 | Mappings are in no order | Open; [argued](bugs/mount/what_the_kernel_does_not_tell.md) |
 | K144 | Causes do not cross placements | Fixed for `mv`. The rest is open |
 | K145 | S3 leaves files out | Reproduced, not tried |
 

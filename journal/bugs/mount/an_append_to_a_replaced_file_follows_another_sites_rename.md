@@ -11,3 +11,5 @@
 **Cost.** Each such append waits for its acknowledgement, and `plait lost` lists the void ones.
 
 **Test.** `tests/faults/mount/an_append_to_a_replaced_file_follows_another_sites_rename.py`.
+
+The variant `removed` is marked, and no fix was built. The same one would send the site all that programs append to their unlinked scratch files, and list it in `plait lost`.

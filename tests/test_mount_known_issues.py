@@ -1,0 +1,49 @@
+"""Open bugs that come from what the kernel does not tell a mount."""
+
+import fcntl
+import mmap
+import os
+
+import pytest
+from harness import eventually
+from mounts import opened
+
+pytestmark = pytest.mark.xfail(
+    raises=(AssertionError, pytest.fail.Exception), strict=True, reason="a known issue"
+)
+RWF_NOAPPEND = 0x20
+
+
+def test_a_lock_on_a_directory_excludes_another_mount(mount):
+    one, two = mount(), mount()
+    (one / "d").mkdir()
+    with opened(one / "d", os.O_RDONLY) as first, opened(two / "d", os.O_RDONLY) as second:
+        fcntl.flock(first, fcntl.LOCK_EX)
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_an_untraced_rwf_noappend_keeps_its_offset_beside_another_writer(blind_mount, mount):
+    other = mount()
+    (other / "f").write_bytes(b"0123")
+    with opened(blind_mount / "f", os.O_WRONLY | os.O_APPEND) as file:
+        with (other / "f").open("ab") as more:
+            more.write(b"4567")
+        os.pwritev(file, [b"XX"], 4, RWF_NOAPPEND)
+    assert (other / "f").read_bytes() == b"0123XX67"
+
+
+def test_a_mapped_marker_follows_mapped_data(mount, arden):
+    top = mount()
+    for name in "data", "marker":
+        (top / name).write_bytes(b"0")
+    with (
+        opened(top / "data") as first,
+        opened(top / "marker") as second,
+        mmap.mmap(first, 0) as data,
+        mmap.mmap(second, 0) as marker,
+    ):
+        data[:] = marker[:] = b"1"
+        marker.flush()
+        eventually(lambda: arden.get_many(["marker"]) == [b"1"])
+        assert arden.get("data") == b"1"
