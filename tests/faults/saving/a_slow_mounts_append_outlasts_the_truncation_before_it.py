@@ -1,7 +1,9 @@
+# also: --no-close-to-open
 """Every answer to a mount is held back, so its idea of the site's clock is behind. Another mount empties a log with `O_TRUNC` and
 closes it. The line that the slow mount appends and syncs after that must be kept."""
 
 import os
+import sys
 import time
 
 import routes
@@ -13,7 +15,8 @@ with at() as session:
     session.put("log", b"")
 other, place = mount("c", TMP / "other"), TMP / "slow"
 place.mkdir()
-spawn(["plait", "--config", config(routes.slow_client_file()), "mount", "--no-read-leases", "c", place])
+options = ["--no-read-leases", *sys.argv[1:]]
+spawn(["plait", "--config", config(routes.slow_client_file()), "mount", *options, "c", place])
 while not os.path.ismount(place):
     time.sleep(0.05)
 log, missing = os.open(place / "log", os.O_WRONLY | os.O_APPEND), 0

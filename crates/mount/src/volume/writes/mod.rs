@@ -1,5 +1,6 @@
 //! The mount's writes, from when a program makes them until the site has confirmed or refused them.
 
+mod append_order;
 mod confirm;
 mod fence;
 mod pump;
@@ -7,6 +8,7 @@ mod pump;
 use fuser::Errno;
 use tokio::sync::{Notify, watch};
 
+use self::append_order::AppendOrder;
 use self::fence::Fence;
 pub use self::fence::{Intent, WriteBack};
 use crate::backlog::{Backlog, Seq};
@@ -40,8 +42,7 @@ pub struct WriteState {
     /// The first write that the site refused.
     refusal: Option<String>,
     refusals: u64,
-    /// The session has known the site's clock since the operations up to here were made.
-    timed: Seq,
+    order: AppendOrder,
     fence: Fence,
     closed: bool,
 }

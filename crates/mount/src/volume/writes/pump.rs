@@ -182,18 +182,6 @@ impl Volume {
         }
     }
 
-    /// One answer serves all operations that were complete when it was asked for. If none comes, the operation fails too.
-    async fn catch_up_with_clock(&self, seq: Seq) {
-        if seq <= self.state.lock().writes.timed {
-            return;
-        }
-        // The last one can still take more writes.
-        let complete = self.state.lock().writes.last() - 1;
-        if self.session.catch_up_with_clock().await.is_ok() {
-            self.state.lock().writes.timed = complete;
-        }
-    }
-
     async fn send(&self, series: &Session, op: Op) -> Sent {
         let (begins_file, changes_names, fills) = (op.begins_file(), op.changes_names(), op.edit.fills());
         let has_offset = matches!(op.edit, Edit::WriteAt(..) | Edit::Patch(..) | Edit::Truncate(1..));
@@ -218,8 +206,7 @@ impl Volume {
                 && matches!(edit, Edit::Append(_))
                 && !sent.witness.ino().is_some_and(|ino| self.has_claim(ino))
             {
-                // It reads nothing first, so only its stamp puts it after another mount's truncation.
-                self.catch_up_with_clock(seq).await;
+                self.follow_truncations(seq, &path).await;
             }
             let mode =
                 sent.witness.ino().and_then(|ino| Some(self.state.lock().inodes.get(ino).ok()?.stat.mode));
