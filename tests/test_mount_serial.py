@@ -23,7 +23,7 @@ class Program:
     """Each method is one call."""
 
     def __init__(self, top):
-        self.top, self.file, self.found = top, None, None
+        self.top, self.file, self.found, self.directory = top, None, None, None
 
     def link(self, name, new):
         os.link(self.top / name, self.top / new)
@@ -39,6 +39,22 @@ class Program:
 
     def rename(self, name, new):
         os.rename(self.top / name, self.top / new)
+
+    def find_directory(self, name):
+        with contextlib.suppress(FileNotFoundError):
+            self.directory = os.open((self.top / name).parent, os.O_RDONLY)
+
+    def rename_found(self, name, new):
+        if self.directory is None:
+            raise FileNotFoundError(errno.ENOENT, name)
+        try:
+            os.rename(os.path.basename(name), self.top / new, src_dir_fd=self.directory)
+        finally:
+            self.leave_directory()
+
+    def leave_directory(self):
+        if self.directory is not None:
+            self.directory = os.close(self.directory)
 
     def unlink(self, name):
         os.unlink(self.top / name)
@@ -63,6 +79,7 @@ class Program:
         fcntl.flock(self.file, fcntl.LOCK_UN) if is_locked else os.fsync(self.file)
 
     def close(self):
+        self.leave_directory()
         if self.file is not None:
             file, self.file = self.file, None
             os.close(file)
@@ -162,11 +179,14 @@ def play(rng, pool, tops, local):
 
 
 def orders_of(steps):
-    """Linux finds a link's source before it locks anything, so other calls can come in between."""
+    """Linux finds a link's source, and a rename's directory, before it locks anything."""
     parts = []
     for number, (verb, *arguments), outcome in steps:
         if verb == "link":
             parts += [(number, ("find", arguments[0]), None), (number, ("link_found", arguments[1]), outcome)]
+        elif verb == "rename" and "/" in arguments[0]:
+            parts.append((number, ("find_directory", arguments[0]), None))
+            parts.append((number, ("rename_found", *arguments), outcome))
         else:
             parts.append((number, (verb, *arguments), outcome))
     by_program = sorted(parts, key=itemgetter(0))
