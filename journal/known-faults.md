@@ -28,7 +28,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K26, K129, K130, K165 | `restore`, a rename or a condition replaces an unseen write | Fixed for writes that claim or had returned. Open for simultaneous plain writes and other sites |
 | K27 | Two `set_attrs` pass the limit | Fixed within a site |
 | K28, K134, K146 | Another site's rename or delete misses a change | Not tried |
-| K29 | An earlier `O_TRUNC` erases a slow mount's append | Fixed, but for half a second after a jump of the site's clock |
+| K29 | An earlier `O_TRUNC` erases a slow mount's append | Fixed. With `--no-close-to-open` or silent voters, only narrowed |
 | K30, K31 | Gaps around `declare-lost` and in `plait lost` | Not tried |
 | K32 | A last copy behind a gap raises no alarm | Not tried |
 | K33, K159 to K161 | A write stays hidden after a revocation or a loss | Open; argued |
