@@ -6,6 +6,8 @@
 
 **Cause.** `_open_below` in python/plait/filesystem/_uncached.py calls `_open` of the file system below the cache. `DirFileSystem` passes on only `open`. So it gives a bare `AbstractBufferedFile`, which uploads nothing.
 
-**Fix.** Open. Not tried. Put the cache directly over Plait, or write without one.
+**Fix.** The name is followed down through all caches and `DirFileSystem`s, and Plait's own file system opens it. Below any other wrapper these modes are refused.
 
-**Test.** The case of this name.
+**Cost.** None.
+
+**Test.** The case of this name, and `tests/test_fsspec_caches.py`.

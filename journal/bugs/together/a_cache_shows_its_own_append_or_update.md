@@ -6,6 +6,14 @@
 
 **Cause.** `_open_below` in python/plait/filesystem/_uncached.py drops the cached copy when the file is opened, and not when it is flushed or saved. A read in between caches the old version again.
 
-**Fix.** Open. Not tried. Append and update without a cache, and read such files without one.
+**Fix.** Every change through a cache notes its names once it is made. A read takes its copy's lock, and drops the copy if the name or a directory above it has changed since the last read began.
+That also covers `pipe`, `put`, `copy`, `mv`, `rm` and `touch`, which had all left the old copy in place.
 
-**Test.** The case of this name.
+Dropping the copy after each flush was not enough, by reasoning: another thread's download can end after the drop, and a cache cannot list its copies of a tree.
+`blockcache::` reads a changed file past the cache, since its stored list of blocks would outlast the copy.
+
+A cache still knows files only by name. It misses a change that was made past it, or through a link.
+
+**Cost.** The process remembers each name that it has changed through a cache. Threads that open one cached file take turns.
+
+**Test.** The case of this name, and `tests/test_fsspec_caches.py`.

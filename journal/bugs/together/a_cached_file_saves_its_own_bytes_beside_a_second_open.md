@@ -6,6 +6,9 @@
 
 **Cause.** fsspec gives all files of one name the same local file, and `CachedFile._upload` sends whatever has that path. A second writer truncates it. `_open_below` in python/plait/filesystem/_uncached.py removes it, and the read then downloads the old version there.
 
-**Fix.** Open. Not tried. Write without a cache.
+**Fix.** One function drops a cached copy. If that is the local file of an unsaved write, the write first moves it to a name of its own. A new writer drops the copy and does not truncate it, so an open reader keeps its version too.
+Two processes that share a cache's folder and write one name at once are not covered.
 
-**Test.** The case of this name.
+**Cost.** None.
+
+**Test.** The case of this name, and `tests/test_fsspec_caches.py`.

@@ -6,6 +6,15 @@
 
 **Cause.** `_conditions_held` in python/plait/filesystem/_transaction.py checks each condition against the site, and not against the earlier files of the transaction. The first commit then breaks the condition of the second.
 
-**Fix.** Open. Not tried. Open each file once in a transaction.
+**Fix.** Before its first commit, a transaction refuses a file in mode `"x"` or `"r+"` whose path an earlier file of its own writes, also through a link. It then saves nothing.
+To let the second file begin with the first one's bytes would need those to be readable, and a file that streams has sent them.
 
-**Test.** The case of this name.
+Other transactions were saved in part too:
+
+- `filecache::` and `DirFileSystem` held nothing back, so a rollback came too late. A file now joins the transaction of whichever layer has one.
+- A cache's files were uploaded one by one, with no check of their paths. The new test also showed that such an upload waited for its own transaction's claim until it timed out.
+  Each now becomes an ordinary file of the transaction before anything is checked.
+
+**Cost.** Such a program must make its changes through one open file.
+
+**Test.** The case of this name, and `tests/test_fsspec_caches.py`.

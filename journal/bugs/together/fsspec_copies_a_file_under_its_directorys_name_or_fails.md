@@ -6,6 +6,9 @@
 
 **Cause.** Both pair their names up from fsspec listings, and ask what each name is. That gives the directory, so `cp_file` and `_download` only make one. Neither asks whether it hides a file.
 
-**Fix.** Open. Not tried. Use `plait cp -r`, which copies the file or fails.
+**Fix.** Both ask of each directory among their sources whether a file has its name too, and raise before they copy anything. A local disk could not hold both.
+A hidden symbolic link is not noticed. Neither call would have copied it as a link.
+
+**Cost.** Up to two more reads for each call.
 
 **Test.** The case of this name.

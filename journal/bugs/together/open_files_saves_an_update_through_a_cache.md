@@ -6,6 +6,9 @@
 
 **Cause.** `open_each` in python/plait/filesystem/_uncached.py passes the cache by for `"a"` and `"x"`, but not for `"r+"`. fsspec then opens its local copy, and uploads no file whose mode has an `r`.
 
-**Fix.** Open. Not tried. Use `fsspec.open`, or no cache.
+**Fix.** `open_files` goes by the same rule as `open`. It enters each `OpenFile`, since fsspec 2025.3 closes no other file whose mode has an `r`.
+That also applies the compression and the encoding, which an append through a cache had left out. `blockcache::` had no such rule at all, and now has the same.
 
-**Test.** The case of this name.
+**Cost.** None.
+
+**Test.** The case of this name, and `tests/test_fsspec_caches.py`.

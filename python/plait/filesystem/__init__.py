@@ -1,13 +1,15 @@
 """`plait://CONTAINER/PATH` for fsspec, and so for pandas, pyarrow, Dask and zarr."""
 
-from . import _cached, _uncached, _wrappers
+from . import _cached, _layers, _outdated, _uncached, _wrappers
 from ._system import PlaitFileSystem
 
 __all__ = ["PlaitFileSystem"]
 
 _cached.guard_cached_writes()
+_outdated.guard_cached_reads()
 _uncached.guard_cached_updates()
 _cached.guard_cached_looks()
+_layers.pass_transactions_on()
 _wrappers.write_text_through()
 _wrappers.close_across_threads()
 _wrappers.close_below_archives()

@@ -8,16 +8,20 @@ import weakref
 from typing import Any
 
 from fsspec.implementations import cached
+from fsspec.transaction import Transaction
 
 from .. import _args, _native
 from .._forks import Lock, before_exit
 from .._saving import SavedOnClose, keep_and_tell, watched
 from .._streams import Writer
 from ..errors import LinkError
+from . import _outdated
 from ._base import Base, is_ours
 from ._compression import wrap_compressors
+from ._layers import layers
 from ._listings import MISSING
-from ._transaction import begin, complete, give_up
+from ._outputs import WriteFile
+from ._transaction import CheckedTransaction, begin, complete, give_up
 
 _Plain: Any = cached.LocalTempFile
 # Not a WeakSet, whose iteration fails if another thread adds to it.
@@ -27,15 +31,23 @@ _files: set["weakref.ref[CachedFile]"] = set()
 class CachedFile(SavedOnClose, _Plain):
     """Unless it is uploaded, its local file goes, or reads through the cache would show that."""
 
-    is_complete = _is_uploaded = _is_removed = _is_handed_over = False
+    is_complete = _is_uploaded = _is_removed = _is_handed_over = _is_aside = False
     closed: bool = True
+    fn: str
+    _staged: WriteFile | None = None
 
-    def __init__(self, *args: Any, **options: Any) -> None:
+    def __init__(self, fs: Any, path: str, fn: str, mode: str = "wb", *args: Any, **options: Any) -> None:
         wrap_compressors()
         self._lock = Lock()
-        super().__init__(*args, **options)
-        # At the program's end, fsspec removes a temporary cache before this file is finalised.
-        self._reading: int | None = os.open(self.fn, os.O_RDONLY)
+        with _outdated.locked(fn):
+            # A reader or another writer may have the old copy open.
+            if mode.startswith("w"):
+                _outdated.drop(fn)
+            super().__init__(fs, path, fn, mode, *args, **options)
+            # At the program's end, fsspec removes a temporary cache before this file is finalised.
+            self._reading: int | None = os.open(fn, os.O_RDONLY)
+            _outdated.writers[fn] = self
+            _outdated.note_current(fn)
         self._begin(self.path)
         _files.add(weakref.ref(self, _files.discard))
 
@@ -67,9 +79,42 @@ class CachedFile(SavedOnClose, _Plain):
             self._upload()
 
     def _upload(self) -> None:
-        # Older releases of fsspec give single names, which put the file inside a directory at its path.
-        self.fs.put([self.fn], [self.path], **self.kwargs)
-        self._is_uploaded = True
+        below, name = layers(self.fs, self.path)[-1]
+        with _outdated.locked(self.fn):
+            try:
+                if self._staged:
+                    self._staged.commit()
+                else:  # Single names would put the file inside a directory at its path.
+                    below.put([self.fn], [name], **self.kwargs)
+                is_current = not _outdated.is_outdated(self.path, self.fn)
+            finally:
+                _outdated.note_change(self.path)
+            self._is_uploaded = True
+            if self._is_aside:
+                os.remove(self.fn)
+            elif is_current:
+                _outdated.note_current(self.fn)
+
+    def leave_cache(self) -> None:
+        """Gives up the name of the cache's copy, and keeps the bytes if it needs them."""
+        if self.is_unsaved() and not self._is_handed_over:
+            self.fn, self._is_aside = self._set_aside(), True
+
+    def _set_aside(self) -> str:
+        descriptor, copy = tempfile.mkstemp(prefix="plait-unsaved-", dir=os.path.dirname(self.fn))
+        os.close(descriptor)
+        os.replace(self.fn, copy)
+        return copy
+
+    def stage(self) -> WriteFile | None:
+        """The file that `commit` will save, for a transaction to check. None if a wrapper lies between."""
+        below, name = layers(self.fs, self.path)[-1]
+        if self.is_complete and self.is_unsaved() and isinstance(below, Base):
+            bits = os.stat(self.fn).st_mode & 0o777
+            self._staged = WriteFile(below, name, "wb", bits, is_copy=True, autocommit=False)
+            with open(self.fn, "rb") as source, self._staged as target:
+                shutil.copyfileobj(source, target)
+        return self._staged
 
     def is_unsaved(self) -> bool:
         return not (self._is_uploaded or self._is_removed)
@@ -80,17 +125,15 @@ class CachedFile(SavedOnClose, _Plain):
         self.is_complete = False
         with contextlib.suppress(OSError):  # What has reached the disk is worth keeping.
             self.fh.close()
-        below = self.fs
-        while isinstance(below, cached.CachingFileSystem):
-            below = below.fs
+        below, name = layers(self.fs, self.path)[-1]
         local = self.fn if self._reading is None else os.dup(self._reading)
         with open(local, "rb") as source, contextlib.ExitStack() as ending:
             if isinstance(below, Base):  # fsspec's `open` imports, which fails at the program's end.
-                session, path = below._locate(self.path)
+                session, path = below._locate(name)
                 # Unlike `writer`, it does not look at the path, which may be why the upload failed.
                 target = Writer(session._upload(path, _args.attrs("file"), "refuse"), path)
             else:
-                target = below.open(self.path, "wb")
+                target = below.open(name, "wb")
             ending.callback(target.discard)
             shutil.copyfileobj(source, target)
             return target._keep(why)
@@ -105,10 +148,7 @@ class CachedFile(SavedOnClose, _Plain):
         # A signal's handler may have interrupted a write.
         with contextlib.suppress(OSError, RuntimeError):
             self.fh.close()
-        descriptor, copy = tempfile.mkstemp(prefix="plait-unsaved-", dir=os.path.dirname(self.fn))
-        os.close(descriptor)
-        os.replace(self.fn, copy)
-        return f"{why}. Its bytes are in {copy!r}"
+        return f"{why}. Its bytes are in {self._set_aside()!r}"
 
     def _dealloc_warn(self, wrapper: object) -> None:
         if self._intent and self._is_handed_over:
@@ -142,6 +182,8 @@ class CachedFile(SavedOnClose, _Plain):
 
     def discard(self) -> None:
         self.is_complete = False
+        if self._staged:
+            self._staged.discard()
         super().discard()
 
 
@@ -169,6 +211,11 @@ def guard_cached_writes() -> None:
     commit_many = cached.WholeFileCacheFileSystem.commit_many
     complete_plainly = cached.WriteCachedTransaction.complete
     start_plainly = cached.WriteCachedTransaction.start
+    attribute = cached.CachingFileSystem.__getattribute__
+
+    def __getattribute__(self: Any, name: str) -> Any:
+        found = attribute(self, name)
+        return CheckedTransaction if found is Transaction and is_ours(self) else found
 
     def commit_each(self: Any, files: list[Any]) -> None:
         if not is_ours(self):
@@ -192,6 +239,7 @@ def guard_cached_writes() -> None:
     def complete_checked(self: Any, commit: bool = True) -> None:
         complete(self, commit) if is_ours(self.fs) else complete_plainly(self, commit)
 
+    cached.CachingFileSystem.__getattribute__ = __getattribute__
     _Plain.__new__ = staticmethod(_new_file)
     cached.WholeFileCacheFileSystem.commit_many = commit_each
     cached.WriteCachedTransaction.start = start_noted

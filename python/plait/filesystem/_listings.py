@@ -72,6 +72,23 @@ class Listings(Base):
             for pair, stat in zip(batch, reader.stat_many(it.path for it in batch), strict=True):
                 yield stat is not None and (stat.is_dir or (stat.is_symlink and self.isdir(pair.name)))
 
+    def _refuse_hidden(self, names: list[str]) -> None:
+        """fsspec knows one thing for each name, so a copy would leave out a file with a directory's."""
+        for container, group in self._by_container(names).items():
+            with self._view(container) as view:
+                dirs = {}
+                for name, stat in zip(group, view.stat_many(group.values()), strict=True):
+                    if stat and stat.is_symlink and self.isdir(name):
+                        dirs[name] = view.stat(stat.path, follow_symlinks=True).path
+                    elif stat and stat.is_dir:
+                        dirs[name] = stat.path
+                ranges = {name: (_args.path(path), 0, 0) for name, path in dirs.items() if path}
+                for name, file in zip(ranges, view._reader().get_ranges([*ranges.values()]), strict=True):
+                    if file is not None:
+                        raise InvalidError(
+                            f"{name!r} is both a file and a directory; rename or remove the file"
+                        )
+
     def islink(self, path: str) -> bool:
         return self._kind(path, follow=False) == "symlink"
 

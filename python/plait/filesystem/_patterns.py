@@ -64,9 +64,14 @@ def pair_up(
     source_fs: Any, source: Any, target_fs: Any, target: Any, recursive: bool, maxdepth: int | None
 ) -> tuple[list[str], list[str]]:
     """The sources and the targets of a copy, by fsspec's rules."""
+    refuse_hidden = getattr(source_fs, "_refuse_hidden", lambda _: None)
     if not is_one(source) and not is_one(target):
-        return list(source), list(target)
+        refuse_hidden(paths := list(source))
+        return paths, list(target)
     paths, into = expand(source_fs, source, recursive, maxdepth), False
+    # In a whole tree, only the parent of some other path can hide a file.
+    is_whole, parents = recursive and maxdepth is None, {path.rpartition("/")[0] for path in paths}
+    refuse_hidden([path for path in paths if path in parents or not is_whole])
     if is_one(source):
         if not recursive or maxdepth is not None:
             are_dirs = getattr(source_fs, "_are_dirs", lambda paths: map(source_fs.isdir, paths))

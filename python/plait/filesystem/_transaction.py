@@ -57,8 +57,10 @@ def complete(transaction: Transaction, commit: bool) -> None:
     files = [it._file if isinstance(it, CompressedFile) else it for it in _end(transaction)]
     try:
         if commit:
-            _check(files)
-            own = [it for it in files if isinstance(it, WriteFile) and it.is_complete]
+            _check_closed(files)
+            staged = (it if isinstance(it, WriteFile) else it.stage() for it in files)
+            own = [it for it in staged if it and it.is_complete]
+            _check_paths(own)
             with _conditions_held(own):
                 for file in files:
                     file.commit()
@@ -99,16 +101,23 @@ def give_up(files: list[Any], why: str) -> None:
                 warn_unsaved(file.path, keep_and_tell(file._keep, why), fails_process=False)
 
 
-def _check(files: list[Any]) -> None:
-    paths = defaultdict(list)
+def _check_closed(files: list[Any]) -> None:
     for file in files:
         # A wrapper may still hold the last of its bytes.
         if not file.closed or (file._was_dropped and not file.is_complete):
             raise InvalidError(f"{file.path!r} was not closed, so the transaction saved nothing")
-        if file.is_complete and isinstance(file, WriteFile):
-            paths[file.session].append(file.place)
+
+
+def _check_paths(files: list[WriteFile]) -> None:
+    paths = defaultdict[Any, set[str]](set)
+    for file in files:
+        # The earlier file's commit would break its condition.
+        if file.place in paths[file.session] and file.has_condition():
+            again = f"{file.path!r} was written and then opened in mode {file.mode!r}"
+            raise InvalidError(f"{again}, so the transaction saved nothing")
+        paths[file.session].add(file.place)
     for session, group in paths.items():
-        session._places(group, "file")
+        session._places(sorted(group), "file")
 
 
 class CheckedTransaction(Transaction):

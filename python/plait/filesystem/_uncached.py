@@ -1,57 +1,72 @@
 """fsspec's caches end every write with a put of their own copy. Modes "a", "x" and "r+" pass them by."""
 
 import contextlib
-import os
 from typing import Any
 
 from fsspec.implementations import cached
 
-from ._base import is_ours
+from ..errors import InvalidError
+from ._base import Base, is_ours
+from ._layers import layers
+from ._outdated import outdate
 
 
 def _depends_on_file(mode: str) -> bool:
     return mode[0] in "ax" or (mode[0] == "r" and "+" in mode)
 
 
+def _in_transaction(cache: Any, path: str) -> Any:
+    """The highest layer that is in one, if any."""
+    return next((fs for fs, _ in layers(cache, path) if fs._intrans), None)
+
+
 def _open_below(cache: Any, path: str, mode: str, **options: Any) -> Any:
-    path = cache._strip_protocol(path)
-    with contextlib.suppress(FileNotFoundError):
-        os.remove(os.path.join(cache.storage[-1], cache._mapper(path)))
-    # It would join a transaction of the file system below, and not the cache's.
-    if cache._intrans and mode[0] == "r":
-        file = cache.fs._open(path, mode, **{**options, "autocommit": True})
-        file.autocommit = False
-        cache.transaction.files.append(file)
-        return file
-    return cache.fs._open(path, mode, **options)
+    below, name = layers(cache, path)[-1]
+    if not isinstance(below, Base):
+        raise InvalidError(f"the mode {mode!r} is not supported through a cache over {type(below).__name__}")
+    if _in_transaction(cache, path):
+        # An update would join the transaction of the lowest layer.
+        options["autocommit"] = mode[0] == "r"
+    file = below._open(name, mode, **options)
+    file.after_change = lambda: outdate(cache, path)
+    return file
 
 
 def guard_cached_updates() -> None:
+    whole = cached.WholeFileCacheFileSystem
+
     def guard(kind: Any) -> None:
         open_plainly = kind._open
 
         def open_file(self: Any, path: str, mode: str = "rb", **options: Any) -> Any:
-            is_direct = is_ours(self) and _depends_on_file(mode)
-            return (_open_below if is_direct else open_plainly)(self, path, mode, **options)
+            if not is_ours(self) or (mode[0] == "r" and "+" not in mode):
+                return open_plainly(self, path, mode, **options)
+            is_direct = _depends_on_file(mode) or not isinstance(self, whole)
+            file = (_open_below if is_direct else open_plainly)(self, path, mode, **options)
+            if holder := _in_transaction(self, path):
+                file.autocommit = False
+                if mode[0] == "r" or holder is not self:  # fsspec lists all others.
+                    holder.transaction.files.append(file)
+            return file
 
         kind._open = open_file
 
-    whole = cached.WholeFileCacheFileSystem
     open_many, commit_many = whole.open_many, whole.commit_many
 
     def open_each(self: Any, files: Any, **options: Any) -> Any:
-        if is_ours(self) and files.mode[0] in "ax":
-            return [self.open(file.path, files.mode) for file in files]
-        return open_many(self, files, **options)
+        if not (is_ours(self) and _depends_on_file(files.mode)):
+            return open_many(self, files, **options)
+        # The list then closes them, as it does without a cache.
+        with contextlib.ExitStack() as on_failure:
+            opened = [on_failure.enter_context(file) for file in files]
+            on_failure.pop_all()
+        return opened
 
-    def close_each(self: Any, files: list[Any]) -> None:
+    def commit_copies(self: Any, files: list[Any]) -> None:
         if not is_ours(self) or all(isinstance(file, cached.LocalTempFile) for file in files):
             commit_many(self, files)
-            return
-        with contextlib.ExitStack() as closing:
-            for file in reversed(files):
-                closing.callback(file.close)
 
+    guard(cached.CachingFileSystem)
     guard(whole)
     guard(cached.SimpleCacheFileSystem)
-    whole.open_many, whole.commit_many = open_each, close_each
+    whole.open_many, whole.commit_many = open_each, commit_copies

@@ -1,4 +1,3 @@
-# xfail
 """Modes "a" and "x" save their bytes through a cache over fsspec's `DirFileSystem`, or they fail.
 
 The control has the cache directly over Plait.

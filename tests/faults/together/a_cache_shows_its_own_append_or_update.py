@@ -1,4 +1,3 @@
-# xfail
 """A read through fsspec's cache has what the process has appended or updated through that cache.
 
 The trigger is one read while the file is open for writing. The control leaves that out.

@@ -1,4 +1,3 @@
-# xfail
 """A file in mode "w" through `simplecache::` saves the bytes that it was given, or its `close` fails.
 
 Meanwhile its process opens the same name: to write it too, or to create it if it is missing and else read it.

@@ -1,4 +1,3 @@
-# xfail
 """A transaction saves all its files or none, also if two of them have one path.
 
 The control makes both changes through one open file.

@@ -1,4 +1,3 @@
-# xfail
 """fsspec's `copy` and `get` of a tree leave out no file in silence.
 
 The tree has both `a` and `a/b`, as S3 and plain writes can leave it. In the control the file is `a.txt`.

@@ -1,4 +1,3 @@
-# xfail
 """What a program writes to `fsspec.open_files(..., "r+b")` through a cache is saved, or it gets an error.
 
 The control opens the same URL with `fsspec.open`.
