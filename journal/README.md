@@ -94,6 +94,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Stalls that one fault caused](stalls.md)
 - [Stuck replicas, and sessions that outlive their site](stand-ins-and-wiped-sites.md)
 - [Sweeps keep a census instead of reading every record](census.md)
+- [The claims that no fix exists, and attempts to refute them](no-fix.md)
 - [The console](console.md)
 - [The cutter moves work off strained machines](balancing.md)
 - [The emulated WAN is a relay](emulated-wan.md)

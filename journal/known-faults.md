@@ -10,9 +10,9 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K1, K4 | Simulated flushes were lost, and a copy was freed too early | Errors of the oracle |
 | K2, K3, K5 | Simulated writes neither show nor are listed | Some fixed, some the oracle's; [the rest is open](open-findings.md) |
 | K6, K156 | An unacknowledged delete voids flushed appends | Fixed after a crash, and for a write in a paused node's socket. Not tried for one that a running node had taken |
-| K7, K132 | SQLite at two sites | Open; argued |
+| K7, K132 | SQLite at two sites | Open; a fix is left to try ([how](no-fix.md#sqlite-at-two-sites)) |
 | K8 | LMDB or WAL in two mounts | Fixed within a site, by a refusal |
-| K9 | An unseen `RWF_APPEND` | Open; argued |
+| K9 | An unseen `RWF_APPEND` | Open; a fix is left to try ([how](no-fix.md#an-unseen-rwf_append)) |
 | K10, K11, K13 to K15, K136 | Half a Python file is saved | Open; earlier guesses lost files |
 | K12 | The same after `sys.exit(1)` | Fixed, but not for a bare `SystemExit` |
 | K16, K157 | A rotated log's flushed part is at no path | Not tried |
@@ -20,18 +20,19 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K18 | A restored rename makes a late file without bytes | Not tried |
 | K19, K163 | `vouch` lets an old disk destroy a flushed file | Fixed, except for a false vouch for snapshots of volumes, at a full site or beside absent nodes |
 | K20, K158 | A lost site's rename is dropped | Not tried again |
-| K21, K61, K62 | A rolled-back disk beside a dead node hides a write | Open; argued for K21 and K62 |
+| K21, K61, K62 | A rolled-back disk beside a dead node hides a write | Open; a fix is left to try ([how](no-fix.md#a-flush-beside-a-rolled-back-node)) |
 | K22, K35, K36, K65, K164 | Data of 0.9.0 or earlier reads differently, or stays listed as missing | Not tried |
 | K23 | A failed large file's copy has zeros | Fixed, as far as `TMPDIR` has room |
 | K24, K170 | A plain put replaces a link | Open; argued |
 | K25 | `rmdir` deletes a file | Fixed |
-| K26, K129, K130, K165 | `restore`, a rename or a condition replaces an unseen write | Fixed for writes that claim or had returned. Open for simultaneous plain writes and other sites |
+| K26, K129, K130, K165 | `restore`, a rename or a condition replaces an unseen write | Fixed for writes that claim or had returned. Beside simultaneous plain writes and other sites: Open; a fix is left to try ([how](no-fix.md#conditions-and-unseen-writes)). Two sites' `O_EXCL` has no fix |
 | K27 | Two `set_attrs` pass the limit | Fixed within a site |
 | K28, K134, K146 | Another site's rename or delete misses a change | Not tried |
 | K29 | An earlier `O_TRUNC` erases a slow mount's append | Fixed. With `--no-close-to-open` or silent voters, only narrowed |
 | K30, K31 | Gaps around `declare-lost` and in `plait lost` | Not tried |
 | K32 | A last copy behind a gap raises no alarm | Not tried |
-| K33, K159 to K161 | A write stays hidden after a revocation or a loss | Open; argued |
+| K33, K160 | A write stays hidden if its order with a revocation is unknown | [Shown to have no fix](no-fix.md#hidden-writes) |
+| K33, K159, K161 | A write stays hidden after a change of cutter, or the loss of its cause | Open; a fix is left to try ([how](no-fix.md#hidden-writes)) |
 | K34 | A killed program's unconfirmed bytes vanish | Not tried |
 | K128 | Two sites' directories mix under one name | Not tried |
 | K131 | A full disk ends all history | Fixed, for a sixteenth of each disk |
@@ -50,7 +51,8 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K43 | A restored site with an old topology denies files | Fixed, except for snapshots of volumes |
 | K44, K142 | Hard links part under plain writes or at two sites | Open; it needs file ids |
 | K45, K54, K55 | `sendfile`'s zeros, and untraced appends | Open, with marked tests; argued |
-| K46, K48, K50, K52, K60 | A directory's `flock`, a marker after `ENOSPC`, exit codes of other programs, mtimes | Open; argued |
+| K46, K48, K50, K52 | A directory's `flock`, a marker after `ENOSPC`, exit codes of other programs | Open; a fix is left to try ([how](no-fix.md)) |
+| K60 | `make` misses another site's change | [Shown to have no fix](no-fix.md#make-and-mtimes) |
 | K47, K58, K63, K64 | A lock with two holders, a rename's false error, a wrong status | Not tried |
 | K49 | A marker follows a dropped append | Not reproduced. One half was changed by reading, and the other not tried |
 | K51 | A mount misses that its writes were void | Did not happen in 318 races |

@@ -1,6 +1,6 @@
 # An unseen `RWF_APPEND` can cover bytes that the site does not show yet
 
-**No fix exists.**
+**Open.** The argument below was taken to show that no fix exists. [One is left to try](../../no-fix.md#an-unseen-rwf_append).
 
 **How it shows.** During a partition, a write with `RWF_APPEND` through `io_uring` overwrote the line that another site had appended.
 

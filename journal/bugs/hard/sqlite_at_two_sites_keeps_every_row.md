@@ -1,6 +1,6 @@
 # SQLite is not safe at two sites
 
-**No fix exists.**
+**Open.** The argument below was taken to show that no fix exists. [One is left to try](../../no-fix.md#sqlite-at-two-sites).
 
 **How it shows.** Two sites each commit a row to one database. Afterwards it has one of them, or is corrupt.
 

@@ -1,6 +1,6 @@
 # `flock` on a directory has a holder in each mount
 
-**No fix exists.**
+**Open.** The argument below was taken to show that no fix exists. [One is left to try](../../no-fix.md#flock-on-a-directory).
 
 **How it shows.** Jobs in two mounts that count up a file under `flock DIR` lose half of their updates, with no error.
 

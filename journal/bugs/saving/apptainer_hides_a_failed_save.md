@@ -15,4 +15,6 @@ fence](../refusals/a_marker_never_shows_without_the_data_before_it.md) fails the
 **A second look** tried to refute that, by reasoning. The mount could kill the process that started it, which would change the exit code. That also skips Apptainer's clean-up, and the mount cannot know
 that its parent is Apptainer. It could fail the command's last call instead, but an exit drops the errors of its closes. The claim stands.
 
+**Refuted since.** [A fix is left to try](../../no-fix.md#apptainers-exit-code).
+
 **Test.** The test of this name in `tests/test_known_mount_issues.py`, expected to fail. It plays Apptainer's part, and does not run it.

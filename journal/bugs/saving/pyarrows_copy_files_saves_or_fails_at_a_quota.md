@@ -11,4 +11,6 @@ returns for a file system in memory whose `close` raises.
 change that. A program that catches such an error from another of Arrow's writers now exits with 1, unless it saves that file
 later.
 
+**Refuted since.** [A fix is left to try](../../no-fix.md#pyarrows-copy_files).
+
 **Test.** The case of this name.

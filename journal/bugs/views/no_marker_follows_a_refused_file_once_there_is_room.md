@@ -25,4 +25,6 @@ the same. The claim stands: the program has had the error, and only it knows wha
 **A third look** considered keeping the refused writes, and sending them before the marker once there is room. The program stopped at its first error, so the rest of its file was never given to the mount, and the
 file would still be partial. Those writes would also take the room that the program had just made.
 
+**Refuted since.** [A fix is left to try](../../no-fix.md#a-marker-after-enospc).
+
 **Test.** The test of this name in `tests/test_known_issues.py`, expected to fail.

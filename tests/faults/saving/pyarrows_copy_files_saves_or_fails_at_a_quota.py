@@ -1,6 +1,7 @@
+# also: call; xfail
 """A job uploads its results with `pyarrow.fs.copy_files`, and the container's quota has no room for one of
 them. The call or the process must fail, as they do on a full local disk, unless every file is there. In
-the control the quota is large enough."""
+the control the quota is large enough. With `call`, the call itself must fail."""
 
 import os
 import sys
@@ -11,6 +12,7 @@ from rig import CLUSTER, TMP, at, check, run, up, verdict
 PROGRAM = """
 import sys, fsspec, pyarrow.fs
 pyarrow.fs.copy_files(sys.argv[1], "c/results", destination_filesystem=fsspec.filesystem("plait"))
+print("returned")
 """
 up()
 at().put("input", b"x")
@@ -33,9 +35,10 @@ for name, content in files.items():
 done = run(sys.executable, "-c", PROGRAM, TMP / "results")
 stored = at().get_many(f"results/{name}" for name in files)
 missing = [name for name, content in zip(files, stored) if content != files[name]]
+has_failed = not done.stdout if "call" in sys.argv else done.returncode
 check(
     "the copy",
-    done.returncode or not missing,
+    has_failed or not missing,
     f"exit code {done.returncode}, stderr {done.stderr[-80:]!r}, missing {missing}",
 )
 
