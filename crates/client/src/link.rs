@@ -1,5 +1,6 @@
 //! Carries a session to a node of its site, and to another when that one fails.
 
+mod probe;
 mod references;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,12 +17,10 @@ use plait_protocol::{Error, wire};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::probe::{FEW, Found, LONGEST_DIAL, Prober};
 use self::references::References;
 use crate::port::{Port, Signal};
 
-/// Each dial that times out doubles the limit for the next, up to the longest.
-const FIRST_DIAL: Duration = Duration::from_millis(500);
-const LONGEST_DIAL: Duration = Duration::from_secs(8);
 /// For this long after a session has left a node, its new one may not know of that node's trouble.
 const LEFT_FOR: Duration = Duration::from_secs(3);
 const MOST_NODES: usize = 64;
@@ -40,6 +39,7 @@ fn served_by_former(address: &str) -> Error {
 struct Link {
     port: Arc<Port>,
     dialer: Dialer,
+    prober: Prober,
     site: String,
     /// The front one is tried next.
     nodes: VecDeque<String>,
@@ -58,6 +58,7 @@ pub async fn run(port: Arc<Port>, config: ClientConfig) {
     let dialer = Dialer::new(&config.identity);
     let mut link = Link {
         port: port.clone(),
+        prober: Prober::new(dialer.clone()),
         dialer,
         site: config.site,
         nodes: nodes.into(),
@@ -69,10 +70,13 @@ pub async fn run(port: Arc<Port>, config: ClientConfig) {
 
 impl Link {
     async fn run(&mut self) {
-        let (mut dial_limit, mut failures, mut rejections) = (FIRST_DIAL, 0, BTreeMap::new());
+        let (mut failures, mut rejections) = (0, BTreeMap::<String, String>::new());
         while !self.port.has_ended() {
             if !self.port.is_busy() {
                 self.port.work().await;
+                continue;
+            }
+            if !self.pass_silent_nodes(|it| rejections.contains_key(it)).await {
                 continue;
             }
             let Some(address) = self.nodes.front().cloned() else {
@@ -80,12 +84,7 @@ impl Link {
             };
             self.nodes.rotate_left(1);
             let began = Instant::now();
-            let dial = async {
-                match timeout(LONGEST_DIAL, self.dialer.look_up(&address)).await? {
-                    Ok(()) => timeout(dial_limit, self.dial(&address)).await,
-                    Err(error) => Ok(Err(error)),
-                }
-            };
+            let dial = self.prober.in_time(&address, self.dial(&address));
             let mut references = References::ask(&self.dialer, self.others(&address).cloned().collect());
             let checked = async {
                 let (mut dial, mut prompt) = (pin!(dial), pin!(references.await_prompt(&address)));
@@ -102,6 +101,7 @@ impl Link {
             };
             let result = match self.ticking(checked).await {
                 Ok(Ok((input, output, key))) => {
+                    self.prober.note_answer(&address, began.elapsed());
                     tokio::select! {
                         biased;
                         () = references.expose(&key) => return self.port.end(served_by_former(&address)),
@@ -110,7 +110,8 @@ impl Link {
                 }
                 Ok(Err(error)) => Err(error),
                 Err(elapsed) => {
-                    dial_limit = LONGEST_DIAL.min(dial_limit * 2);
+                    self.prober.silent.insert(address.clone());
+                    self.prober.note_silence();
                     Err(elapsed.into())
                 }
             };
@@ -137,7 +138,7 @@ impl Link {
                 self.port.disconnected(&trouble);
             }
             if began.elapsed() > 2 * LONGEST_DIAL {
-                (dial_limit, failures) = (FIRST_DIAL, 0);
+                failures = 0;
             }
             if failures == 0 || self.nodes.iter().all(|node| self.left.contains(node)) {
                 self.left.clear();
@@ -148,6 +149,37 @@ impl Link {
             let laps = (failures / (self.nodes.len() + 1)).min(10) as u32;
             self.ticking(sleep(Duration::from_millis(20) * laps)).await;
         }
+    }
+
+    /// After a silence, tries several nodes side by side, and puts the first that answers in front. False if the search
+    /// must go on.
+    async fn pass_silent_nodes(&mut self, has_rejected: impl Fn(&str) -> bool) -> bool {
+        let silent = &self.prober.silent;
+        if self.nodes.front().is_some_and(|it| silent.contains(it)) {
+            self.nodes.rotate_left(1);
+        } else if self.prober.width == 1 {
+            return true;
+        }
+        let is_fresh = |it: &String| !self.left.contains(it) && !silent.contains(it);
+        let tries_all = self.prober.width > FEW || !self.nodes.iter().any(is_fresh);
+        let tried = self.nodes.iter().filter(|it| tries_all || is_fresh(it)).take(self.prober.width.max(FEW));
+        let tried = Vec::from_iter(tried.cloned());
+        match self.ticking(self.prober.first_of(&self.site, &tried, has_rejected)).await {
+            Found::Node(address) => self.put_in_front(address),
+            Found::Failures => {}
+            Found::Silence => {
+                self.nodes.rotate_left(tried.len());
+                self.prober.note_silence();
+                return false;
+            }
+        }
+        self.prober.width = 1;
+        true
+    }
+
+    fn put_in_front(&mut self, address: String) {
+        self.nodes.retain(|known| *known != address);
+        self.nodes.push_front(address);
     }
 
     /// The nodes to ask about the one at `address`. Those that it has left are likely to be silent.
@@ -239,12 +271,14 @@ impl Link {
             if since.elapsed() > LEFT_FOR {
                 self.left.clear();
             }
-            for address in nodes.into_iter().rev().filter(|address| !self.left.contains(address)) {
-                self.nodes.retain(|known| *known != address);
-                self.nodes.push_front(address);
+            for address in nodes.into_iter().rev() {
+                if !self.left.contains(&address) {
+                    self.put_in_front(address);
+                }
             }
             self.nodes.truncate(MOST_NODES);
             if !std::mem::replace(&mut self.settled, true) && nearer {
+                self.prober.silent.clear();
                 self.port.disconnected("moving to a node on this machine");
                 return false;
             }

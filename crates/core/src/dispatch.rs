@@ -98,6 +98,12 @@ impl Node {
                 tails::answer(cx, (&self.primaries, &self.terms), (from, asker), lanes)
             }
             Message::Tails(Tails::Copied { .. }) => {}
+            Message::Ping(lane) => cx.send(from, Message::Pong(lane)),
+            Message::Pong(lane) => {
+                if let Some(primary) = self.primaries.get_mut(lane) {
+                    primary.note_reachable(from);
+                }
+            }
             Message::Pull(pull) => self.shipper.pull(cx, from, pull),
             Message::Awaited(lane) => cx.note_awaited(lane),
             Message::Stop { stream } => self.shipper.stop(from, stream),

@@ -98,6 +98,10 @@ impl Primary {
         self.sealer.copied(cx, by, range);
     }
 
+    pub fn note_reachable(&mut self, node: NodeId) {
+        self.sealer.reachable.insert(node);
+    }
+
     pub fn shipped(&mut self, cx: &mut Context, stream: RequestId, run: (Offset, &[Batch]), head: Offset) {
         let next = self.next();
         let Some(puller) = &mut self.puller else { return };

@@ -2,7 +2,7 @@
 //!
 //! While the partner is late, a spare copy on a third machine seals an author's batch. The partner still gets its own.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -67,6 +67,8 @@ pub struct Sealer {
     taker: Option<NodeId>,
     /// Partners that stalled since the last seal.
     stalled: Vec<NodeId>,
+    /// Nodes that have answered a ping since then.
+    pub reachable: BTreeSet<NodeId>,
     stalls: u32,
     rewrite: Every,
     /// The directory's count, when the copies of `spans` were asked for.
@@ -86,6 +88,7 @@ impl Sealer {
             stand_in_heard: None,
             taker,
             stalled,
+            reachable: BTreeSet::new(),
             stalls: 0,
             rewrite,
             restarts: 0,
@@ -200,13 +203,26 @@ impl Sealer {
     /// The new one gets all from the first batch that has no copy, since it takes none behind a gap.
     fn change_partner(&mut self, cx: &mut Context) {
         let partners = cx.partners(self.lane);
-        let untried = partners.iter().find(|partner| !self.stalled.contains(partner));
+        let untried = partners.iter().filter(|partner| !self.stalled.contains(partner));
+        let untried = untried.min_by_key(|partner| !self.reachable.contains(partner));
         if untried.is_none() {
             self.stalled.clear();
+            self.reachable.clear();
         }
         (self.partner, self.chosen_at) = (untried.or(partners.first()).copied(), cx.now());
         self.spans.iter_mut().skip_while(|span| span.copied).for_each(|span| span.copied = false);
         self.spans.iter().for_each(|span| self.copy(cx, span));
+    }
+
+    /// Without a majority the directory does not learn who is silent. So each further stall pings twice as many nodes.
+    fn widen_search(&self, cx: &mut Context) {
+        if self.stalled.len() < 2 || self.partner.is_some_and(|it| self.reachable.contains(&it)) {
+            return;
+        }
+        let untried = cx.partners(self.lane).into_iter().filter(|it| !self.stalled.contains(it));
+        for node in untried.filter(|&it| Some(it) != self.partner).take(2 << self.stalled.len().min(16)) {
+            cx.send(node, Message::Ping(self.lane));
+        }
     }
 
     pub fn copied(&mut self, cx: &mut Context, by: NodeId, range: &Range<Offset>) {
@@ -264,6 +280,7 @@ impl Sealer {
         }
         while self.spans.pop_front_if(|span| span.copied && span.range.end <= self.sealed).is_some() {
             self.stalled.clear();
+            self.reachable.clear();
             self.stalls = self.stalls.saturating_sub(1);
         }
         if is_hedged {
@@ -320,6 +337,7 @@ impl Sealer {
             self.stalled.extend(self.partner);
             self.stalls = (self.stalls + 1).min(7);
             self.change_partner(cx);
+            self.widen_search(cx);
             tracing::debug!(lane = %self.lane, partner = ?self.partner, "changed partner");
         }
     }
