@@ -56,6 +56,8 @@ pub struct LostWrites {
     files: Option<(Listing, misplaced::Shipped)>,
     /// Then those of another zone.
     rest: Option<Box<LostWrites>>,
+    /// The list ends with this error, if there may be more than the site can give.
+    unlisted: Option<Error>,
 }
 
 fn gaps(status: &Status) -> Gaps {
@@ -71,10 +73,11 @@ async fn ask(reader: &Reader, view: &View, query: LostQuery) -> Result<Value> {
 impl LostWrites {
     /// The next entries; none at the end.
     pub async fn next_page(&mut self) -> Result<Vec<LostWrite>> {
-        let mut lost = self;
+        let (unlisted, mut lost) = (self.unlisted.clone(), self);
         loop {
             match (lost.next_own_page().await?, &mut lost.rest) {
                 (page, Some(rest)) if page.is_empty() => lost = rest,
+                (page, None) if page.is_empty() => return unlisted.map_or(Ok(page), Err),
                 (page, _) => return Ok(page),
             }
         }
@@ -178,8 +181,13 @@ impl Session {
     pub async fn lost(&self) -> Result<LostWrites> {
         let mut lost = self.lost_in_its_zone().await?;
         if let Some(config) = self.0.config.get().filter(|_| self.zone().is_placed()) {
-            lost.rest =
-                LostWrites::misplaced(config, self.container().as_str(), self.1.timeout).await?.map(Box::new);
+            match LostWrites::misplaced(config, self.container().as_str(), self.1.timeout).await {
+                Err(error @ Error::Unavailable(_)) => lost.unlisted = Some(error),
+                rest => {
+                    lost.rest = rest?.map(Box::new);
+                    lost.unlisted = lost.rest.as_mut().and_then(|it| it.unlisted.take());
+                }
+            }
         }
         Ok(lost)
     }
@@ -208,6 +216,7 @@ impl Session {
             reasons: status.into(),
             files: None,
             rest: None,
+            unlisted: None,
         })
     }
 

@@ -70,6 +70,9 @@ impl Node {
         let cx = &mut self.cx;
         let Some(message) = self.topologies.screen(cx, from, message) else { return };
         let Some(message) = self.voter.absences.screen(cx, from, message) else { return };
+        if cx.would_displace_a_whole_copy(from, &message) {
+            return;
+        }
         match message {
             Message::Copy { run, after, hurried, is_spare, prepared_floor_checksum, restarts } => {
                 let (primary, lane, batches) = (from, run.lane, run.verify());

@@ -1,4 +1,3 @@
-# xfail
 """Arden is a container's only site, and has a misplaced file of it. It restarts while it is cut off, and serves that container.
 `plait lost` must list the file, fail or warn. In the control the site is not cut off."""
 

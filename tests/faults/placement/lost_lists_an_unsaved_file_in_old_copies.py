@@ -1,4 +1,3 @@
-# xfail
 """Brisk is cut off. The first job in a placed container fails there, and its file is kept as unsaved. Brisk is then taken away
 with `--force`. `plait lost` there must still have the file. In the control the container also has a saved file."""
 

@@ -1,4 +1,3 @@
-# xfail sometimes
 """Arden has misplaced files, which no other site has. Each of its disks is replaced in turn, and `health --strict` passes
 before the next. While the first new disk fills, the files' other holder is down. `plait lost` must have all the files through
 every node after each step. In the control that holder stays up."""

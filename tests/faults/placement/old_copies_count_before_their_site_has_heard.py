@@ -1,5 +1,4 @@
-# xfail
-# also: delete; xfail
+# also: delete
 """Brisk is cut off from Arden, acknowledges a file in a placed container, and is taken away with `--force` while it is paused.
 It goes on, still cut off, and the operator reaches it. `retire brisk` without `--force` must then refuse, or leave the file
 where some site gives it. With `delete`, the operator follows the manual instead: `plait lost` at Brisk, and then

@@ -119,19 +119,30 @@ impl LostWrites {
         container: &str,
         timeout: Duration,
     ) -> Result<Option<Self>> {
-        let mut all = None;
+        let (mut all, mut unlisted) = (None, None);
         for (session, after) in sessions(config, container, timeout).await? {
             // A placed container waits for no other site, as the default zone may.
-            let is_waiting = session.zone() == ZoneId::DEFAULT && session.site_is_waiting().await?;
-            if !is_waiting && session.was_written().await? {
+            if session.zone() == ZoneId::DEFAULT && session.site_is_waiting().await? {
+                unlisted = Some(Error::Unavailable(format!(
+                    "the site cannot tell whether it has misplaced files of {container} until it hears another"
+                )));
+            } else if session.was_written().await? || session.has_unsaved_files().await? {
                 all = Some(Self { rest: all.map(Box::new), ..session.lost_with_files(after).await? });
             }
         }
-        Ok(all)
+        match all {
+            Some(all) => Ok(Some(Self { unlisted, ..all })),
+            None => unlisted.map_or(Ok(None), Err),
+        }
     }
 }
 
 impl Session {
+    /// Their records lie outside the container.
+    async fn has_unsaved_files(&self) -> Result<bool> {
+        Ok(!self.lost_in_its_zone().await?.next_page().await?.is_empty())
+    }
+
     /// For a session outside its container's zone: the lost writes there, and the files that no other site is known to have
     /// had when this one left.
     pub async fn lost_with_files(&self, left_at: Time) -> Result<LostWrites> {

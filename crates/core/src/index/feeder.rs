@@ -111,7 +111,13 @@ impl Feeder {
             if shard.of > FEW_SHARDS {
                 notes.encode_into(from, &mut entries);
             }
-            Feed { shard, lane: self.lane, range: from..self.upto, entries: entries.into() }
+            Feed {
+                shard,
+                lane: self.lane,
+                range: from..self.upto,
+                entries: entries.into(),
+                is_emptied: false,
+            }
         })
     }
 }

@@ -232,7 +232,13 @@ impl Replica {
         for (&lane, gap) in &mut self.gaps {
             let next = self.accepted.get(&lane).copied().unwrap_or(0);
             if let Some(gone) = cx.topology().lost_at(lane, next) {
-                lost.push(Feed { shard: self.shard, lane, range: gone.range.clone(), entries: Bytes::new() });
+                lost.push(Feed {
+                    shard: self.shard,
+                    lane,
+                    range: gone.range.clone(),
+                    entries: Bytes::new(),
+                    is_emptied: false,
+                });
             } else if scanning < SCANS_AT_ONCE
                 && self.queued_bytes < MOST_QUEUED / 2
                 && gap.scan_from <= cx.now()

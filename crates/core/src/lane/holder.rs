@@ -215,8 +215,12 @@ impl Holder {
                 .filter(owned)
                 .for_each(|entry| entry.encode_into(&mut entries));
         }
+        let goes_home = asker.site != cx.me().site && asker.site == lane.author().site;
+        let is_emptied = goes_home && outlines.iter().any(Outline::is_emptied);
         let answer = match shard {
-            Some(shard) => Message::ScannedEntries(Feed { shard, lane, range, entries: entries.into() }),
+            Some(shard) => {
+                Message::ScannedEntries(Feed { shard, lane, range, entries: entries.into(), is_emptied })
+            }
             None => Message::ScannedNeeds { lane, range, needs, cleared, sealed: sealed.unwrap_or_default() },
         };
         let is_throttled = asker.site != cx.me().site && answer.weight() > SMALL_SCAN;

@@ -25,6 +25,31 @@ impl Context {
         self.wan.uploading = containers.filter(|&it| pending.contains(it)).cloned().collect();
     }
 
+    /// Other sites have this one's batches without its misplaced writes. No disk or index here takes those back while a
+    /// node of the site, however silent, may have them whole.
+    pub fn would_displace_a_whole_copy(&self, from: NodeId, message: &Message) -> bool {
+        let is_own = |lane: LaneId| from.site != self.me().site && lane.author().site == self.me().site;
+        let is_emptied = |batch: &Batch| batch.outline().is_emptied();
+        let extent = |batch: &Batch| (batch.header.lane, batch.header.start..batch.header.end());
+        let emptied = match message {
+            Message::ScannedEntries(feed) if feed.is_emptied => vec![(feed.lane, feed.range.clone())],
+            Message::Shipped { run, .. } if is_own(run.lane) => {
+                run.verify().iter().filter(|it| is_emptied(it)).map(extent).collect()
+            }
+            Message::Sweep(Sweep::Refill(refill)) if is_own(refill.lane) => (refill.batches.iter())
+                .filter_map(|(start, bytes)| Batch::parse_shipped(bytes, refill.lane, *start).ok())
+                .filter_map(|it| is_emptied(&it).then(|| extent(&it)))
+                .collect(),
+            _ => return false,
+        };
+        let is_other = |node| node != self.me() && self.members().any(|it| it == node);
+        emptied.into_iter().any(|(lane, range)| {
+            let mut holders = self.directory().holders(lane);
+            holders.any(|(node, held)| is_other(node) && held.bytes_within(range.clone()) > 0)
+                || self.members().any(|node| node != self.me() && !self.directory().has_node_report(node))
+        })
+    }
+
     pub fn hear_of_placement(&mut self, topology: &Topology) {
         self.wan.heard_as_placed.extend(topology.zones().flat_map(|(_, zone)| &zone.containers).cloned());
     }

@@ -44,6 +44,19 @@ impl BatchIndex<'_> {
     }
 }
 
+impl Outline {
+    /// Whether writes were [left out](Batch::without), so that zeros pad its index.
+    pub fn is_emptied(&self) -> bool {
+        self.decode().is_ok_and(|index| {
+            let mut encoded = Vec::new();
+            index.chunks.iter().any(|chunk| chunk.records.is_empty()) && {
+                index.encode_into(&mut encoded);
+                encoded.len() < self.index.len()
+            }
+        })
+    }
+}
+
 impl Batch {
     /// Reads a batch of either form that this process has verified before.
     pub fn reopen(bytes: &Bytes, lane: LaneId, start: Offset) -> Result<Batch, Damaged> {
@@ -147,6 +160,7 @@ mod tests {
             );
             assert_eq!(shipped.header.end(), batch.header.end());
             let outline = shipped.outline();
+            assert!(outline.is_emptied() && !batch.outline().is_emptied());
             let index = outline.decode().unwrap();
             assert_eq!((index.chunks.len(), index.follows), (2, None));
             assert_eq!(shipped.remains().read(&index.staged[0].range()).unwrap(), "plain staged");

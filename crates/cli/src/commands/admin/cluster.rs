@@ -169,6 +169,17 @@ impl Cluster {
         self.withdraw_removed_nodes().await
     }
 
+    /// Sends the directory's topology to a site that answers and is behind, since a site tells only of the old copies that it
+    /// knows to be old. Gives what it had until then.
+    pub async fn bring_up_to_date(&mut self, name: &str) -> Result<Option<Topology>> {
+        let written = self.agreed()?;
+        let is_behind = |it: &&mut Reached| it.name == name && it.topology.version < written.version;
+        let Some(site) = self.sites.iter_mut().find(is_behind) else { return Ok(None) };
+        let lacks = || format!("{name} lacks version {} of the topology", written.version);
+        send(&site.session, &written).await.with_context(lacks)?;
+        Ok(Some(std::mem::replace(&mut site.topology, written)))
+    }
+
     /// Gives the nodes the list by which clients refuse the keys of those that have left.
     async fn withdraw_removed_nodes(&self) -> Result<()> {
         self.deployment.withdraw_removed_nodes()?;

@@ -252,6 +252,13 @@ impl Command {
             cluster.main().sessions.contains_key(&site),
             "{name} does not answer, so nothing was deleted: bring it back, and save what `plait lost` lists there"
         );
+        let departures = |it: &Topology| it.departures(site).filter(|(it, _)| it.zone == id).count();
+        let known = cluster.bring_up_to_date(name).await?;
+        ensure!(
+            known.is_none_or(|known| departures(&known) >= departures(cluster.written())),
+            "{name} has only now heard that it was taken away, so nothing was deleted: save what `plait lost` lists \
+             there, and run the command again"
+        );
         self.confirm.ask(&format!(
             "Delete the old copies of {names} at {name}? Writes that only that site has are lost; `plait lost` there \
              lists them."

@@ -157,7 +157,8 @@ pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
     retired.check().map_err(anyhow::Error::msg)?;
     cluster.check_delivery(&retired).await?;
     let refusal = || format!("will not retire {name} without --force");
-    let is_running = async |cluster: &Cluster| {
+    let is_running = async |cluster: &mut Cluster| {
+        cluster.bring_up_to_date(name).await.with_context(refusal)?;
         let (main, site) = (cluster.main(), cluster.written().site(id).expect("it has been found"));
         // This reaches a small site too, whose zones may all be out of reach.
         let found = leftovers::find(&main, site).await.with_context(refusal)?;
@@ -191,13 +192,13 @@ pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
     };
     let mut has_run = false;
     if !confirm.yes {
-        has_run = !force && is_running(&cluster).await?;
+        has_run = !force && is_running(&mut cluster).await?;
         confirm.ask(&format!("Retire {name}? Whatever only that site holds is lost."))?;
         cluster.reach().await?;
         cluster.agreed()?;
         cluster.check_delivery(&retired).await?;
     }
-    if !force && (is_running(&cluster).await? || has_run) {
+    if !force && (is_running(&mut cluster).await? || has_run) {
         let (mut open, mut closed) = (cluster.written().clone(), cluster.written().clone());
         open.closed.remove(&id);
         closed.closed.insert(id);
