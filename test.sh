@@ -73,8 +73,8 @@ lint_python() {
 
 end_to_end() {
     # Each worker runs clusters of nine nodes.
-    local workers=$(($(nproc) / 4))
-    workers=$((workers < 2 ? 2 : workers > 8 ? 8 : workers))
+    local workers
+    workers=$(workers 4 2 8)
     if [ $# -gt 0 ]; then
         check pytest --numprocesses $workers --dist worksteal "$@"
         return
@@ -83,10 +83,19 @@ end_to_end() {
     [ -z "${OTHER_PYTHON:-}" ] || other_python $workers
 }
 
+# One for every $1 cores, but from $2 to $3.
+workers() {
+    local count=$(($(nproc) / $1))
+    echo $((count < $2 ? $2 : count > $3 ? $3 : count))
+}
+
 # These mostly wait, so more run at once.
-fault_cases() {
-    local workers=$(($(nproc) * 3 / 4))
-    check pytest --numprocesses $((workers < 4 ? 4 : workers > 24 ? 24 : workers)) --maxschedchunk 1 tests/test_faults.py
+light_cases() {
+    check pytest --numprocesses "$(workers 1 4 32)" --maxschedchunk 1 -m "not heavy" tests/test_faults.py
+}
+
+heavy_cases() {
+    check pytest --numprocesses "$(workers 4 1 8)" --dist worksteal -m heavy tests/test_faults.py
 }
 
 quick_rust() {
@@ -94,8 +103,7 @@ quick_rust() {
 }
 
 quick_python() {
-    local workers=$(($(nproc) / 2))
-    check pytest --numprocesses $((workers < 2 ? 2 : workers > 16 ? 16 : workers)) --dist worksteal -m "not slow"
+    check pytest --numprocesses "$(workers 2 2 16)" --dist worksteal -m "not slow"
 }
 
 other_python() {
@@ -116,7 +124,8 @@ case "${1:-all}" in
         build
         lint_python
         beside lint_rust end_to_end
-        beside planted_bugs fault_cases
+        beside planted_bugs light_cases
+        heavy_cases
         ;;
     quick)
         install_nextest
@@ -131,7 +140,7 @@ case "${1:-all}" in
         build
         lint_python
         end_to_end "${@:2}"
-        [ $# -gt 1 ] || fault_cases
+        [ $# -gt 1 ] || { light_cases; heavy_cases; }
         ;;
     *) sed -n '2,7s/^# //p' "$0" >&2; exit 2 ;;
 esac

@@ -6,6 +6,7 @@ its top say how to run it:
     # xfail                  the bug is open, and shows in every run
     # xfail sometimes        the bug is open, and the case may miss it
     # also: ARGUMENTS        one more run, with arguments; a mark may follow, after a semicolon
+    # heavy                  it takes minutes of processor time, so it does not run beside the light ones
     # needs root
 
 A mark never excuses an experiment that did not run. A case that may miss its bug exits with 3 if it has
@@ -33,6 +34,7 @@ class BrokenPromiseError(Exception):
 MARKS = {
     "xfail": pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="a known issue"),
     "xfail sometimes": pytest.mark.xfail(raises=BrokenPromiseError, reason="a known issue, in a race"),
+    "heavy": pytest.mark.heavy,
     "needs root": pytest.mark.skipif(os.geteuid() != 0, reason="needs root"),
 }
 

@@ -1,3 +1,4 @@
+# heavy
 """A container has 100,000 files under a quota of 120,000. One job renames their directory, as a step that commits its output does. Another
 overwrites one small file. The container never has more than 100,001 files, so no put may be refused. The control renames a small directory."""
 

@@ -1,3 +1,4 @@
+# heavy
 """A log of over a million appends is renamed, which takes more than one batch. Both copies of the later batch
 are then cut off, and the operator declares the range that `plait status` lists lost. The file must be whole at
 one path, and must not read as other bytes at the other. The control damages nothing."""

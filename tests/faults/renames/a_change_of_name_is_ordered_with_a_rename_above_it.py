@@ -1,3 +1,4 @@
+# heavy
 """One program renames the directory `from` onto the empty directory `to`, while another, in a second mount or in Python,
 changes a name below one of the two. The files afterwards must be what one of the two orders gives, for the calls that
 succeeded. The second call starts a little later in each try."""

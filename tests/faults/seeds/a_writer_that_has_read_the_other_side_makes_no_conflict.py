@@ -1,3 +1,4 @@
+# heavy
 """Arden's cutter is paused. Brisk writes files, and jobs at Arden read each one and then replace it. The cutter resumes meanwhile.
 
 `plait conflicts` must list none of them. With `control`, nothing is paused.

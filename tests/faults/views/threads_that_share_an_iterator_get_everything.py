@@ -1,3 +1,4 @@
+# heavy
 """Eight threads share one `chunks` iterator, and do some work on each chunk. Together they must get the whole
 file, or an error. Three processes try this for up to three minutes, with varied intervals between Python's
 thread switches, which only makes the fault come sooner. The control puts a lock around `next`."""
