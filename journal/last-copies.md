@@ -22,6 +22,9 @@ Letting `declare-lost` go on, and hiding later losses from old copies, was rejec
 Other sites hold their batches emptied, with valid checksums, and a repair may fetch those. Marking them would change the batch format, for files that an operator is told to move anyway.
 So no count of copies is trusted while there are any. A running node is not dispensable. A dead one is, if every such file reads to its end.
 
+That rested on an index which the same repair could empty, and did nothing for replaced disks. The guess about the format was wrong too: the padding marks them already.
+So their own site now takes them only when none of its nodes may have them whole.
+
 ## Asking
 
 The status finds both kinds through sessions, which do not pass gateways, and an inventory does not reach a small site. So there is one new question, which travels as the policy does.

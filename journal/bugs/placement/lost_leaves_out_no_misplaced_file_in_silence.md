@@ -6,6 +6,8 @@
 
 **Cause.** Misplaced files lie in the default zone, which waits for another site. `LostWrites::misplaced` skips that zone while it waits, and does not say so.
 
-**Fix.** Open. Not tried. Trust an empty list only while `plait health` passes.
+**Fix.** The list gives what the site can read, and then ends with an error that names the cause.
+
+**Cost.** `plait lost` of a placed container exits with an error while the site waits. `--get` and `--dismiss` of the listed entries work.
 
 **Test.** `tests/faults/placement/lost_leaves_out_no_misplaced_file_in_silence.py`.

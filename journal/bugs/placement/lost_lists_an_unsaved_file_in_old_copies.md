@@ -6,6 +6,8 @@
 
 **Cause.** By reading, `LostWrites::misplaced` skips each place where `was_written` is false. That looks at the container's own records, and those of unsaved files lie in a reserved container.
 
-**Fix.** Open. Not tried. Copy out what `plait lost` lists before `--force`, if the site runs.
+**Fix.** Where the container has no record, it asks for the first page of lost writes before it passes over the place.
+
+**Cost.** A view and a status more for each `plait lost` of a placed container.
 
 **Test.** `tests/faults/placement/lost_lists_an_unsaved_file_in_old_copies.py`.

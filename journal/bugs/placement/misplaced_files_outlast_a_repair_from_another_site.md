@@ -6,7 +6,7 @@
 
 **Cause.** The repair fetched the batch from another site, which has it without the file. Nothing marks such a copy.
 
-**Fix.** While a site has misplaced files, a running node is not dispensable. A dead one is if all the files can be read. [The design](../../last-copies.md).
+**Fix.** While a site has misplaced files, a running node is not dispensable. A dead one is if all the files can be read. That was not enough: on a busy machine, every index replica was once rebuilt from emptied batches, so the site knew of no such files and both removals passed. The site now [refuses emptied batches](misplaced_files_outlast_one_new_disk_after_another.md). [The design](../../last-copies.md).
 
 **Cost.** The operator must dismiss the files first.
 

@@ -6,6 +6,8 @@
 
 **Cause.** The new disk fetches the batch from another site, which has it without the file. [Nothing marks such a copy](misplaced_files_outlast_a_repair_from_another_site.md), so the site counts it, and an index replica that is built from it lacks the record. Only `drain` and `remove` allow for that, and `health` does not.
 
-**Fix.** Open. Not tried. Copy misplaced files out before you replace a disk.
+**Fix.** An emptied batch shows by the zeros that pad its index, so no format changes. Its own site drops such a batch, and index entries that were made from one, while another of its nodes holds the range or has yet to report.
+
+**Cost.** While both holders of such a batch are down, no new index replica at that site completes. Removing them ends the wait.
 
 **Test.** `tests/faults/placement/misplaced_files_outlast_one_new_disk_after_another.py`.

@@ -11,6 +11,8 @@ Each failed in 2 of 2 runs, and in 0 of 1 when the link healed first.
 
 **Cause.** The site goes by its own topology, in which it is still one of the container's sites. So `Searches::answer` names no old copies, and `plait lost` looks for none. `retire` goes by the directory's topology, and so proves nothing for that zone. `close_for_good` then tells the site that it has left, but nothing asks for its leftovers again. `delete_old_copies` only checks that the site answers, and takes it from `Active` straight to `Wiped`.
 
-**Fix.** Open. Not tried. Run `plait admin apply` first, and wait until the site's status says `OLD COPIES`.
+**Fix.** Both commands first send the directory's topology to a site that answers and is behind. `retire` then finds the old copies. `--delete-old-copies` refuses once if the departure was news to the site, since `plait lost` there could not have listed them.
+
+**Cost.** `retire` without `--force` fails if a running site cannot take the topology.
 
 **Test.** `tests/faults/placement/old_copies_count_before_their_site_has_heard.py`.
