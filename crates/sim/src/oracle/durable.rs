@@ -232,7 +232,7 @@ impl Oracle {
                 is_undone = true;
                 continue;
             }
-            let is_dismissed = !is_shown && self.dismissed.contains(&record.path);
+            let is_dismissed = !is_shown && self.is_dismissed(&record.path, key);
             let was_safe = is_live && !is_dismissed && self.confirmed.acknowledged.has(op);
             require!(!was_safe || is_safe(op), "kept: {what}, the last copy for the acknowledged {key:?}");
             for &(_, flusher) in self.confirmed.flushed.range((op, SiteId(0))..=(op, SiteId(u8::MAX))) {

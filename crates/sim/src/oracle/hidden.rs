@@ -71,6 +71,31 @@ impl Hidden {
 }
 
 impl Oracle {
+    /// Whether a dismissal names the path's write with this key.
+    pub(super) fn is_dismissed(&self, path: &Path, key: OrderKey) -> bool {
+        let Some(dismissals) = self.dismissals.get(path) else { return false };
+        let mut own = self.files.writes(path);
+        own.retain(|&(other, ..)| other.session == key.session && other <= key);
+        let Some((.., Some(effect))) = own.pop_if(|it| it.0 == key) else { return false };
+        let is_append = matches!(plain(effect), Effect::Append(_));
+        let starts_afresh = |effect: &Effect| {
+            matches!(effect, Effect::Put(_) | Effect::Delete | Effect::Rewrite | Effect::Truncate(0))
+        };
+        let may_go_with_a_put = own.iter().any(|&(.., it)| it.is_some_and(starts_afresh));
+        dismissals.iter().filter(|it| key.time <= it.through).any(|it| match it.group {
+            Group::Void { session, born, appends } => {
+                (session, appends) == (key.session, is_append)
+                    && matches!(effect, Effect::ToFile(file, _) if *file == born)
+            }
+            Group::Held { session, appends } => {
+                session == key.session && (appends == is_append || (is_append && may_go_with_a_put))
+            }
+            Group::Partial(write) => write == key,
+            // Neither has a write that never showed.
+            Group::Unsaved | Group::Displaced(_) => false,
+        })
+    }
+
     /// Whether a path's write with this number showed and was overwritten at some floor. It could then be freed before
     /// what makes it void arrived.
     fn is_spent(&self, path: &Path, at: usize) -> bool {
@@ -126,14 +151,14 @@ impl Oracle {
             op.attempts.iter().any(|it| it.complete && !it.lost && it.last.end <= view.cut.upto(it.last.lane))
         };
         let mut hidden = Vec::new();
-        for path in self.files.at_or_below(&Path::default()).filter(|path| !self.dismissed.contains(path)) {
+        for path in self.files.at_or_below(&Path::default()) {
             let (writes, placed) = (self.files.writes(path), self.files.placed(path, &shown));
             for (at, &(key, id, effect)) in writes.iter().enumerate() {
                 let (op, Some(effect)) = (&self.history.ops[id], effect) else { continue };
                 let mut later = writes[at + 1..].iter();
                 let has_bytes = !self.files.metadata_only.contains_key(&id);
                 let is_changed = |later: Option<&Effect>| later.is_none_or(|later| overwrites(later, effect));
-                let effect = if op.returned.is_none() {
+                let effect = if op.returned.is_none() || self.is_dismissed(path, key) {
                     continue;
                 } else if shown.has_at(id, path) {
                     let is_missed =

@@ -26,6 +26,7 @@ mod views;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use plait_model::lost::Dismissal;
 use plait_model::topology::Lost;
 use plait_model::{Cut, CutName, NodeId, Path, SiteId, Topology};
 use plait_protocol::Now;
@@ -78,8 +79,8 @@ pub struct Oracle {
     lost: Vec<Lost>,
     retired: BTreeSet<SiteId>,
     has_ended_lanes: bool,
-    /// The paths at which someone has dismissed a lost write.
-    dismissed: BTreeSet<Path>,
+    /// The dismissals of lost writes that anyone has sent.
+    dismissals: BTreeMap<Path, Vec<Dismissal>>,
     /// The writes through open files that could be freed before the last declared loss.
     spent: BTreeSet<history::OpId>,
 }

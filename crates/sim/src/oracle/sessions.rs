@@ -223,8 +223,8 @@ impl Oracle {
         let (mut borrowed, mut own_put, mut planned_at) = (None, None, OpSet::default());
         if op.snapshot {
             self.snapshot_sent(op, id);
-        } else if let [wire::Edit { path, change: Change::Dismiss(_) }] = &op.edits[..] {
-            self.dismissed.insert(path.clone());
+        } else if let [wire::Edit { path, change: Change::Dismiss(dismissal) }] = &op.edits[..] {
+            self.dismissals.entry(path.clone()).or_default().push(**dismissal);
         } else if let Some((path, effect, attrs)) = session.intents.remove(&op.time) {
             self.files.add(path, key, id, effect, attrs);
         } else {
