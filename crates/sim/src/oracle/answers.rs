@@ -9,8 +9,9 @@ use plait_protocol::early::EarlyCut;
 use plait_protocol::wire::client::{At, Call, CallId, Read, Response, Value};
 
 use super::files::Summary;
+use super::hidden::plain;
 use super::history::{OpId, OpSet};
-use super::{Oracle, SessionNumber, Sight};
+use super::{Effect, Oracle, SessionNumber, Sight};
 
 /// The words of a file in order of value. Writers fill each append with a word of its own.
 fn sorted_words(bytes: &[u8]) -> Vec<&[u8]> {
@@ -175,12 +176,13 @@ impl Oracle {
         require_eq!(known, self.files_at(dir, &self.shown_in(reached)), "watch: what lies in {dir:?}");
     }
 
-    /// A follower that has gone quiet must have been given each append of the file once. Since it last started over,
-    /// that is the whole file, or just those of its appends that it was not given `earlier`.
+    /// A follower that has gone quiet must have been given the whole file, and no append twice. Since it last started
+    /// over, it has had just the file, with or without what it was given `earlier`.
     pub fn followed(&mut self, session: SessionNumber, path: &Path, given: &[u8], earlier: &[u8]) {
         self.checks.count("follow steps");
         let shown =
             self.shown_in(self.sessions[session].followed.as_ref().expect("the follower had an answer"));
+        self.check_no_append_repeats(path, &[earlier, given].concat());
         let bytes = self.files.state_at(path, &shown).bytes();
         let (given, mut wanted) = (sorted_words(given), sorted_words(&bytes));
         if given != wanted {
@@ -188,6 +190,22 @@ impl Oracle {
             wanted.retain(|word| earlier.binary_search(word).is_err());
         }
         require_eq!(given, wanted, "follow: the appends of {path:?}");
+    }
+
+    /// A put may come again, and so may the words of appends that a rename has carried back to the path.
+    fn check_no_append_repeats(&self, path: &Path, given: &[u8]) {
+        let (mut written, mut appended) = (Vec::new(), Vec::new());
+        for effect in self.files.writes(path).into_iter().filter_map(|(.., effect)| effect.map(plain)) {
+            if let Effect::Put(data) | Effect::Append(data) | Effect::WriteAt(_, data) = effect {
+                written.extend(data.chunks(4));
+                appended.extend(data.chunks(4).filter(|_| matches!(effect, Effect::Append(_))));
+            }
+        }
+        for word in appended {
+            let due = written.iter().filter(|&&it| it == word).count();
+            let times = given.chunks(4).filter(|&it| it == word).count();
+            require!(times <= due, "follow: the append of {word:02x?} to {path:?} was given twice");
+        }
     }
 
     /// What keeps these views, one of each site, from being the end state. They must all show the same, with

@@ -30,7 +30,7 @@ pub struct Hidden {
     gone: Ranges,
 }
 
-fn plain(effect: &Effect) -> &Effect {
+pub(super) fn plain(effect: &Effect) -> &Effect {
     if let Effect::ToFile(_, inner) = effect { inner } else { effect }
 }
 
