@@ -61,7 +61,6 @@ These are left. None has a marked test but the last.
 | 21000397 at `67f0338b` | A false conflict. The earlier write was resent, and the later writer had probably seen only one copy. No disk was replaced. |
 | 21000194 at `67f0338b` | A false conflict. A put is resent after its site was restored and vouched for, where the cut lacks its causes. |
 | 15011472 at `79f33035` | A lost site's acknowledged rename [is dropped](bugs/operator/a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it.md). The oracle does not excuse that. |
-| 9202694 at `79f33035` | The status stays 8 bytes short of copies. They are declared lost, and only one of their two holders still lists them as gone. Partly traced. |
 | 9209848, 9217148 at `79f33035` | An append [is never freed](bugs/seeds/a_write_that_only_a_lost_sites_unshipped_put_would_void_is_freed.md). |
 
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.

@@ -55,9 +55,11 @@ impl CopyMap {
     /// has nowhere, if they are [`gone`], lost or not shown.
     pub fn of_active(cx: &Context, roster: &Roster, worst: Presence) -> Self {
         let mut copy_map = Self::whole(roster, |node| is_counted(cx, roster, node, worst));
-        let moot = without_a_copy(roster, |node_report| {
+        let mut moot = without_a_copy(roster, |node_report| {
             node_report.gone.iter().chain(node_report.excused.iter()).collect()
         });
+        // A holder that has found lost bytes dead no longer lists them, and so seems to have them.
+        moot.extend(cx.topology().lost.iter().map(|it| (it.lane, it.range.clone())));
         copy_map.narrow(|node, lane, held| {
             if let Some(listing) = roster.listing(node).filter(|_| !moot.is_empty()) {
                 let lacks = listing.node_report.lacks(lane);

@@ -524,3 +524,23 @@ fn a_flushed_file_outlasts_a_declaration_that_its_cutter_hears_first() {
         assert_eq!(read(sim, node(1, 0), "f").await.unwrap(), "flushed");
     });
 }
+
+#[test]
+fn no_copy_is_short_of_lost_bytes_while_one_holder_is_late_to_sweep() {
+    for late in 0..2 {
+        case(&[BRIEF, Shape { retention: BRIEF.retention, ..Shape::of(2) }], async move |sim| {
+            let client = flush_and_fill(sim).await;
+            client.put("g", "never came").await.unwrap();
+            lose_the_large_site(sim, client).await;
+            fill(sim, SMALL.0, Fullness::Roomy);
+            sim.sleep(SOON).await;
+            assert!(sim.status_of(SMALL).await.unwrap().gone_bytes > 0);
+            sim.world().lose(move |_, to, it| {
+                to == node(SMALL.0, late) && matches!(it, Message::Sweep(Sweep::Answer { .. }))
+            });
+            floor::delete(sim, node(SMALL.0, 0), "g").await;
+            sim.sleep(AGES).await;
+            assert_eq!(sim.status_of(SMALL).await.unwrap().short_of_copies_bytes, 0);
+        });
+    }
+}
