@@ -87,8 +87,6 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 
 ## Checks that are too loose
 
-- The oracle excuses freeing any unshown write at a path once a dismissal of that path was sent. It should name the dismissed writes.
-- The oracle lets a follower that starts over give the whole file, so it cannot see repeated lines.
 - No test checks that one site keeps its history when another's gives way.
 
 ## Found since by reading, with no test

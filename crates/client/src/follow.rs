@@ -29,8 +29,8 @@ const BEHIND_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Followed {
-    /// The file was replaced or removed after some of it had been given. What follows is from its start, less the
-    /// appends that were given already and have stayed at the path.
+    /// The file was replaced or removed after some of it had been given. What follows is from its start. If
+    /// appends that were given have stayed at the path, it is only what was not given yet.
     Restart,
     Data(Bytes),
 }

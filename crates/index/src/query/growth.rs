@@ -55,8 +55,8 @@ pub fn growth(
     Ok(if replaced && next.is_none() { Growth::Replaced } else { Growth::Grew { pieces: Vec::new(), next } })
 }
 
-/// Where the file begins, if it is made of appends that the follower was given and of new writes that extend it.
-/// What ends a log leaves such appends at the path if it had not seen them.
+/// Where the file begins, if each of its writes extends it, and the follower was given all of the old ones and an append
+/// among them. What ends a log leaves such writes at the path if it had not seen them.
 fn start_without_repeats(
     now: Reader,
     before: Reader,
@@ -67,23 +67,23 @@ fn start_without_repeats(
     if earlier.state.inode.is_none() {
         return Ok(None);
     }
-    let (mut first, mut old, mut only_grew) = (None, BTreeSet::new(), true);
+    let (mut first, mut old, mut only_grew, mut is_log) = (None, BTreeSet::new(), true, false);
     now.replay(name, version, Wanted::KeysFrom(OrderKey::default()), |record, edit, _| {
         let Some(edit) = edit else { return Ok(Continue(())) };
         if edit.size == 0 {
-            (first, old, only_grew) = (None, BTreeSet::new(), true);
+            (first, old, only_grew, is_log) = (None, BTreeSet::new(), true, false);
         } else if !edit.only_extends() || record.byte_mask.is_some() {
             only_grew = false;
         } else if edit.size > edit.was {
             first.get_or_insert(record.key);
             if record.is_in(&before.sight.view.cut) {
-                only_grew &= matches!(record.change, Change::Append { .. });
+                is_log |= matches!(record.change, Change::Append { .. });
                 old.insert(record.key);
             }
         }
         Ok(Continue(()))
     })?;
-    let Some(&oldest) = old.first().filter(|_| only_grew) else { return Ok(None) };
+    let Some(&oldest) = old.first().filter(|_| only_grew && is_log) else { return Ok(None) };
     // The earlier cut may have had an append, and yet not shown it.
     before.replay(name, &earlier, Wanted::KeysFrom(oldest), |record, edit, _| {
         if let Some(edit) = edit.filter(|_| record.key >= oldest) {

@@ -214,3 +214,36 @@ fn an_idle_follow_holds_no_floor_and_gives_each_append_once() {
         });
     }
 }
+
+/// A follower has been given all of `own`, when what another site did `before` that arrives.
+fn a_follow_repeats_no_line(before: impl AsyncFn(&Client) + Copy + 'static, own: fn() -> Vec<Effect>) {
+    case(&[THREE, THREE], async move |sim| {
+        let apart = sim.world().isolate(node(1, 0).site);
+        let (writer, mut own) = (open(sim, node(0, 1)).await, own());
+        let last = own.pop().unwrap();
+        for effect in own {
+            writer.write("log", effect).await.unwrap();
+        }
+        before(&open(sim, node(1, 0)).await).await;
+        writer.write("log", last).await.unwrap();
+        writer.session.close().await.unwrap();
+        let mut follower = open(sim, node(0, 0)).await.follow("log");
+        follower.catch_up(ms(100)).await.unwrap();
+        sim.world().heal(apart);
+        follower.catch_up(SOON).await.unwrap();
+    });
+}
+
+#[test]
+fn a_follow_repeats_no_line_that_outlasts_a_late_put() {
+    a_follow_repeats_no_line(async |other| other.put("log", "head").await.unwrap(), || vec![append("one ")]);
+}
+
+#[test]
+fn nor_one_of_a_log_that_began_with_a_put_and_outlasts_a_rotation() {
+    let rotate = async |other: &Client| {
+        other.write("log", append("old ")).await.unwrap();
+        other.rename("log", "log.1").await.unwrap();
+    };
+    a_follow_repeats_no_line(rotate, || vec![Effect::Put("head".into()), append("one ")]);
+}
