@@ -52,7 +52,7 @@ Each range was new when it ran. [Earlier runs](simulation.md#runs-up-to-0120) ha
 | Shortly before `7c119fa5` | 4,000 from 20,000,000 | 1, the oracle's |
 | Shortly before `cdeb8964` | 800 from 22,000,000 | 2 |
 
-These are left. None has a marked test but the last.
+These are left.
 
 | Seed | What fails |
 | --- | --- |
@@ -61,7 +61,6 @@ These are left. None has a marked test but the last.
 | 21000397 at `67f0338b` | A false conflict. The earlier write was resent, and the later writer had probably seen only one copy. No disk was replaced. |
 | 21000194 at `67f0338b` | A false conflict. A put is resent after its site was restored and vouched for, where the cut lacks its causes. |
 | 15011472 at `79f33035` | A lost site's acknowledged rename [is dropped](bugs/operator/a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it.md). The oracle does not excuse that. |
-| 9209848, 9217148 at `79f33035` | An append [is never freed](bugs/seeds/a_write_that_only_a_lost_sites_unshipped_put_would_void_is_freed.md). |
 
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
 

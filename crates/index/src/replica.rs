@@ -14,7 +14,8 @@ use plait_model::retained::Unfinished;
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
 use plait_model::{
-    Change, Cut, LaneId, Offset, Position, Retained, Time, View, codec, deep, entry, limits, path, stored,
+    Change, Cut, LaneId, Offset, Position, Retained, SiteId, Time, View, codec, deep, entry, limits, path,
+    stored,
 };
 
 use crate::activity::Activity;
@@ -349,7 +350,7 @@ impl Replica {
         self.survey_twice(
             (retained, None, history, &Unfinished::new()),
             horizon,
-            (lost, &Arc::default()),
+            (lost, &Arc::default(), &[]),
             listed,
             true,
         )
@@ -366,7 +367,7 @@ impl Replica {
             &Unfinished,
         ),
         horizon: &Arc<Cut>,
-        (lost, lacked): (&[Lost], &Arc<LaneRanges>),
+        (lost, lacked, retired): (&[Lost], &Arc<LaneRanges>, &[SiteId]),
         listed: &BTreeSet<Region>,
         prunes: bool,
     ) -> Result<Option<(Survey, bool)>> {
@@ -394,6 +395,7 @@ impl Replica {
             contested: &self.contested,
             lost,
             lacked,
+            retired,
             listed,
             prunes,
             dir,

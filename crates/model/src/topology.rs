@@ -137,6 +137,10 @@ impl Topology {
         self.site(id).is_some_and(|site| site.retired)
     }
 
+    pub fn retired_sites(&self) -> Vec<SiteId> {
+        self.sites.iter().filter(|site| site.retired).map(|site| site.id).collect()
+    }
+
     /// The name that operators use, such as `arden-0`.
     pub fn node_name(&self, id: NodeId) -> String {
         self.site(id.site).map_or_else(|| id.to_string(), |site| format!("{}-{}", site.name, id.number))

@@ -231,7 +231,7 @@ fn run(slot: &Slot, job: IndexJob) -> Result<Option<IndexOutcome>, Error> {
                 replica.survey_twice(
                     (&retained, shown.as_ref(), &history, &unfinished),
                     &horizon,
-                    (&topology.lost, &lacked),
+                    (&topology.lost, &lacked, &topology.retired_sites()),
                     &listed,
                     prunes,
                 )

@@ -1,11 +1,14 @@
-# A few writes' bytes are never freed after a site with early readers is lost
+# A few writes' bytes were never freed after a site with early readers was lost
 
-**Open.** **Found by** the simulation (seeds 9209848 and 9217148 at `79f33035`).
+**Found by** the simulation (seeds 9209848 and 9217148 at `79f33035`, and 31000448 at `ff6077c6`).
 
-**How it shows.** A site replaces a file and is lost before it ships that. Another site has had an early view of the put, and appends through the open old file. Those bytes stay on its disks after the file is deleted. No answer is wrong.
+**How it showed.** A site replaces a file and is lost before it ships that. Another site has had an early view of the put, and appends through the open old file. Those bytes stayed on its disks after the file was deleted. No answer was wrong.
 
-**Cause.** Early views bring index entries ahead of their batches. The index keeps a write that any of its records may make void, and cannot tell that this one will never show.
+**Cause.** Early views bring index entries ahead of their batches. The index kept a write that any of its records might make void, and could not tell that this one would never show.
 
-**Why it is open.** Not tried. A disk with the batch may still return, and the write must then be in `plait lost`. Freeing it takes a declaration that covers the rest of the retired site's lanes.
+**Fix.** A retired site's record keeps no write while it lies beyond the site's cut. A site without early readers never has such a record, and already freed the write.
 
-**Test.** `known_issues::a_write_that_only_a_lost_sites_unshipped_put_would_void_is_freed` in the simulation.
+**Cost.** A node that was down may still bring the batch. The write then turns void without its bytes. It had shown and been overwritten by then, as with any put that arrives after the floor has passed.
+Waiting for a declaration instead would keep the bytes for good, since no status lists a range that nothing needs.
+
+**Test.** `floor::lost_sites::a_write_that_only_a_lost_sites_unshipped_put_would_void_is_freed` in the simulation.

@@ -25,7 +25,7 @@ use plait_model::ranges::LaneRanges;
 use plait_model::retained::Unfinished;
 use plait_model::topology::Lost;
 use plait_model::usage::{Listed, Region, Survey};
-use plait_model::{Ranges, Retained};
+use plait_model::{Position, Ranges, Retained, SiteId};
 
 use self::pass::Pass;
 pub use self::pruned::Pruned;
@@ -51,6 +51,7 @@ pub struct Inquiry<'a> {
     pub lost: &'a [Lost],
     /// The site may lack the bytes in these.
     pub lacked: &'a Arc<LaneRanges>,
+    pub retired: &'a [SiteId],
     pub listed: &'a BTreeSet<Region>,
     /// Dead records may go.
     pub prunes: bool,
@@ -62,6 +63,13 @@ pub struct Inquiry<'a> {
 impl Inquiry<'_> {
     fn absent(&self) -> Absent<'_> {
         Absent { lost: self.lost, lacked: self.lacked }
+    }
+
+    /// Whether a cut may come to show the record. Early views can have brought more of a retired site than it ever shipped.
+    fn may_show(&self, at: Position) -> bool {
+        let is_stranded =
+            self.retired.contains(&at.lane.author().site) && at.end > self.retained.horizon.upto(at.lane);
+        !is_stranded && !self.retained.is_abandoned(at)
     }
 
     /// Readies a record to be judged. A site gives up no version for one whose bytes it lacks.

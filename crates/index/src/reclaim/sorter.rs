@@ -52,8 +52,7 @@ pub struct Sorter<'a> {
 impl<'a> Sorter<'a> {
     pub fn new(inquiry: &'a Inquiry, Floor(floor, bare): &'a Floor) -> Self {
         let Inquiry { table, retained, lost, .. } = *inquiry;
-        let void_writes =
-            VoidWrites::new(table, Sight { view: floor, lost }, |at| !retained.is_abandoned(at));
+        let void_writes = VoidWrites::new(table, Sight { view: floor, lost }, |at| inquiry.may_show(at));
         Self {
             inquiry,
             bare,

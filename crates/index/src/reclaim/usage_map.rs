@@ -10,7 +10,7 @@ use plait_model::ranges::LaneRanges;
 use plait_model::retained::Unfinished;
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
-use plait_model::{Block, Change, Container, LaneId, Offset, Position, Retained, Time};
+use plait_model::{Block, Change, Container, LaneId, Offset, Position, Retained, SiteId, Time};
 use rustc_hash::FxHashMap;
 
 use super::Inquiry;
@@ -54,6 +54,7 @@ pub struct UsageMap {
     unfinished: Unfinished,
     lost: Vec<Lost>,
     lacked: Arc<LaneRanges>,
+    retired: Vec<SiteId>,
     block_table: BlockTable,
     suspects: Suspects,
     history: Arc<History>,
@@ -78,6 +79,7 @@ impl UsageMap {
             unfinished: inquiry.unfinished.clone(),
             lost: inquiry.lost.to_vec(),
             lacked: inquiry.lacked.clone(),
+            retired: inquiry.retired.to_vec(),
             block_table: BlockTable::new(Scratch::new(dir, budget)),
             suspects: Suspects::new(Scratch::new(dir, budget)),
             history: inquiry.history.clone(),
@@ -110,6 +112,7 @@ impl UsageMap {
             || !retained.abandoned().eq(self.retained.abandoned())
             || *inquiry.unfinished != self.unfinished
             || lost != self.lost
+            || inquiry.retired != self.retired
             || !self.can_follow(inquiry.history)
             || *inquiry.lacked != self.lacked
         {

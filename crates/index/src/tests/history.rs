@@ -19,7 +19,13 @@ fn surveyed(replica: &Replica, by: &Arc<Retained>, reach: Time) -> [Ranges; 2] {
     let listed = (0..=(1 << 32) / Region::BYTES).map(|number| Region { lane: LaneId(1), number }).collect();
     let (history, lacked) = (History::back_to(reach).into(), Arc::default());
     let (survey, _) = replica
-        .survey_twice((by, None, &history, &Default::default()), &by.horizon, (&[], &lacked), &listed, true)
+        .survey_twice(
+            (by, None, &history, &Default::default()),
+            &by.horizon,
+            (&[], &lacked, &[]),
+            &listed,
+            true,
+        )
         .unwrap()
         .unwrap();
     [false, true].map(|all| {

@@ -69,7 +69,7 @@ fn a_site_keeps_all_that_a_loss_of_what_it_lacks_can_bring_back() {
         let survey = pruned.replica.survey_twice(
             (&retained, None, &super::rig::no_history(), &Default::default()),
             &horizon,
-            (&[], &ranges),
+            (&[], &ranges, &[]),
             &listed,
             true,
         );

@@ -33,7 +33,7 @@ fn kept(s: &Script, lacked: &[u64], lost: &[Lost]) -> Vec<u64> {
     let survey = s.replica.survey_twice(
         (&retained, None, &super::rig::no_history(), &Default::default()),
         &retained.horizon,
-        (lost, &lacked),
+        (lost, &lacked, &[]),
         &listed,
         true,
     );

@@ -428,7 +428,7 @@ fn a_snapshot_keeps_a_block_that_a_rename_took_while_the_site_lacks_it() {
     let survey = script.replica.survey_twice(
         (&retained, None, &super::rig::no_history(), &Default::default()),
         &retained.horizon,
-        (&[], &lacked),
+        (&[], &lacked, &[]),
         &BTreeSet::new(),
         true,
     );

@@ -75,7 +75,7 @@ impl Indexes {
                     replica.survey_twice(
                         (&retained, shown.as_ref(), &history, &unfinished),
                         &horizon,
-                        (&topology.lost, &lacked),
+                        (&topology.lost, &lacked, &topology.retired_sites()),
                         &listed,
                         prunes,
                     )

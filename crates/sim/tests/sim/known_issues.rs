@@ -100,23 +100,3 @@ fn finished_lanes_leave_the_directory() {
         sim.sleep(SOON).await;
     });
 }
-
-#[test]
-#[should_panic(expected = "progress: room")]
-fn a_write_that_only_a_lost_sites_unshipped_put_would_void_is_freed() {
-    unsettled_case(&[BRIEF, BRIEF], async |sim| {
-        let writer = open(sim, HOME).await;
-        let put = writer.start("f", Effect::Put("first".into())).await.unwrap();
-        let born = put.key();
-        put.acknowledged().await.unwrap();
-        stop_shipping(sim, |lane| lane.author().site != HERE);
-        publish(sim, node(1, 0), "f", "unshipped").await;
-        let early = sim.open_early(HOME).await.unwrap();
-        sees(sim, &early, "f", "unshipped").await;
-        writer.write("f", Effect::ToFile(born, append("more").into())).await.unwrap();
-        [writer, early].iter().for_each(Client::kill);
-        sim.world().destroy_site(SiteId(1));
-        sim.settle().await;
-        plait_sim::random::deletes_free_everything(sim).await;
-    });
-}

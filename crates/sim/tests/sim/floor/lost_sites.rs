@@ -129,3 +129,22 @@ fn the_last_site_shows_a_snapshot_and_what_follows_while_the_only_holder_of_some
         });
     }
 }
+
+#[test]
+fn a_write_that_only_a_lost_sites_unshipped_put_would_void_is_freed() {
+    unsettled_case(&[BRIEF, BRIEF], async |sim| {
+        let writer = open(sim, node(0, 0)).await;
+        let put = writer.start("f", Effect::Put("first".into())).await.unwrap();
+        let born = put.key();
+        put.acknowledged().await.unwrap();
+        stop_shipping(sim, |lane| lane.author().site != SiteId(0));
+        publish(sim, node(1, 0), "f", "unshipped").await;
+        let early = sim.open_early(node(0, 0)).await.unwrap();
+        sees(sim, &early, "f", "unshipped").await;
+        writer.write("f", Effect::ToFile(born, append("more").into())).await.unwrap();
+        [writer, early].iter().for_each(Client::kill);
+        sim.world().destroy_site(SiteId(1));
+        sim.settle().await;
+        plait_sim::random::deletes_free_everything(sim).await;
+    });
+}
