@@ -43,7 +43,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 
 | Id | Fault | State |
 | --- | --- | --- |
-| K37 | A new session lacks a rename after a partial restore | Its fix is still unproven |
+| K37 | A new session lacks a rename after a partial restore | Fixed |
 | K38 | A new session lacks a published write | One cause fixed, one the oracle's |
 | K39, K41 | A rename reads too early; "caught up" misses a write | Errors of the oracle, and one real cause, which is fixed |
 | K40 | A cache under a lease lacks a write | Fixed |

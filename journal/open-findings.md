@@ -56,8 +56,6 @@ These are left.
 
 | Seed | What fails |
 | --- | --- |
-| 22000526 at `8f54e800` | A site loses power while it is cut off, and is rightly vouched for. It starts again from an empty cut, and regains the data but not the cuts' names. A session is ended as if the disks were lost. Partly traced. |
-| 22000374 at `8f54e800` | A site's nodes get older disks one by one, and a third site is retired. The site then waits for another for good, though one has answered. Partly traced. |
 | 21000397 at `67f0338b` | A false conflict. The earlier write was resent, and the later writer had probably seen only one copy. No disk was replaced. |
 | 21000194 at `67f0338b` | A false conflict. A put is resent after its site was restored and vouched for, where the cut lacks its causes. |
 | 15011472 at `79f33035` | A lost site's acknowledged rename [is dropped](bugs/operator/a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it.md). The oracle does not excuse that. |

@@ -8,4 +8,5 @@ sweeps judge a late record, and a site that waits does not sweep.
 **Fix.** The site publishes and sweeps, but its polls tell the nodes to give no views until each such record is taken, given up or found hopeless. After 10 s it gives views anyway, so that bytes at a silent site do not stop all reads.
 A new cutter does not know of the superseded cut, so one that takes over in that moment ends the wait too.
 
-**Test.** The script of this name goes through those faults, but it passes without the fix too: its site takes the rename before it publishes. The seed was not run with the fix. So nothing has shown that the fix works.
+**Test.** `old_disks::vouched::so_it_does_if_no_other_site_has_heard_that_it_was_published` in the simulation. It fails with the planted bug `give-views-before-late-records-are-judged`.
+The script of this file's name passes even so: its partition delivers old digests when it heals, so the other site knows that the rename was published.

@@ -9,4 +9,5 @@ other lanes anew, but not those of its own.
 
 **Fix.** The keepers of a node's own lanes leave nothing out until a cutter has sent a cut.
 
-**Test.** Seed 43 failed without the fix and passed with it, shortly before `8eaa0ef9`. No script guards it: the one in `4e8271d8` passed without the fix too, and was removed.
+**Test.** `old_disks::restored::a_write_waits_for_a_cause_that_only_its_nodes_dropped_cut_had` in the simulation. It fails with the planted bug `trust-the-disks-cut-for-causes`.
+Two earlier scripts passed even so. They kept the site's rounds from the node, which then ran one itself and dropped its cut before the write came.

@@ -45,6 +45,18 @@ fn history_lasts_its_length_through_restarts_and_is_then_freed() {
 }
 
 #[test]
+fn history_has_a_deleted_file_that_was_written_before_it_begins() {
+    case(&[Shape { history: AGES * 2, ..BRIEF }], async |sim| {
+        publish(sim, HOME, "old", "from long ago").await;
+        sim.sleep(AGES * 4).await;
+        let time = put_and_delete(sim).await;
+        floor::delete(sim, HOME, "old").await;
+        floor::space_is_freed(sim, HOME).await;
+        assert_eq!(sim.read_as_of(HOME, time).await.unwrap().len(), 2);
+    });
+}
+
+#[test]
 #[ignore = "a day takes minutes"]
 fn history_lasts_a_day_at_the_default_settings() {
     const HOUR: Duration = ms(3_600_000);

@@ -272,6 +272,8 @@ fn a_name_has_one_creator_after_a_vouch_beside_two_absent_nodes() {
             (0..3).for_each(|number| sim.world().start(node(0, number)));
             sim.sleep(SOON * 2).await;
             let rival = open(sim, node(0, 0)).await;
+            let look = rival.session.await_closed(&Path::file("new").unwrap()).await;
+            assert!(matches!(look, Err(Error::Unavailable(_))), "a look passes a closed file by: {look:?}");
             rival.session.vouch().await.unwrap();
             if is_one_removed {
                 sim.set_state(absent[0], MemberState::Removed).await;

@@ -188,6 +188,27 @@ fn a_dismissal_by_id_spares_the_writes_since_the_listing() {
     });
 }
 
+/// The last checks require the first writer's entry.
+#[test]
+fn a_dismissal_spares_another_sessions_write_at_its_path() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, HOME, "log", "first").await;
+        let client = open(sim, HOME).await;
+        let born = client.session.latest().stat("log").await.unwrap().lineage.born.unwrap();
+        publish(sim, HOME, "log", "second").await;
+        for data in ["spared", "dismissed"] {
+            let writer = open(sim, HOME).await;
+            writer.write("log", Effect::ToFile(born, append(data).into())).await.unwrap();
+            writer.session.close().await.unwrap();
+        }
+        client.refresh().await.unwrap();
+        let mut lost = client.session.lost().await.unwrap().rest().await.unwrap();
+        lost.sort_by_key(|write| write.time);
+        client.session.dismiss(&lost[1..2]).await.unwrap();
+        sim.sleep(AGES).await;
+    });
+}
+
 #[test]
 fn a_write_that_two_rewrites_made_void_is_kept_if_a_rename_has_seen_only_one() {
     case(&[BRIEF, BRIEF], async |sim| {

@@ -253,3 +253,20 @@ fn a_rename_takes_a_pipelined_put_along() {
         assert_eq!((text(&client, "f").await, text(&client, "g").await), (None, Some("second".into())));
     });
 }
+
+#[test]
+fn a_replica_that_lacks_a_published_write_answers_no_read() {
+    case(&[Shape { shards: 1, ..THREE }], async |sim| {
+        for (lagging, data) in [(0, "first"), (1, "second"), (2, "third")] {
+            let unfed = sim.world().lose(move |_, to, it| {
+                to == node(0, lagging) && matches!(it, Message::Feed(_) | Message::ScannedEntries(_))
+            });
+            publish(sim, node(0, (lagging + 1) % 3), "f", data).await;
+            for home in 0..3 {
+                assert_eq!(read(sim, node(0, home), "f").await.as_deref(), Some(data));
+            }
+            sim.world().heal([unfed]);
+            sim.sleep(AGES).await;
+        }
+    });
+}

@@ -161,3 +161,16 @@ fn a_wiped_site_stops_seeking_freed_versions_beside_those_that_replaced_them() {
         sim.world().heal([searches]);
     });
 }
+
+#[test]
+fn two_sites_that_have_never_served_start_beside_a_silent_one_after_a_change_of_topology() {
+    Sim::run(0, &[THREE; 3], Trace::Off, async |sim| {
+        let apart = [0, 1].map(|site| sim.world().isolate(SiteId(site)));
+        sim.world().destroy_site(SiteId(2));
+        sim.reshard(SiteId(0), 3).await;
+        sim.world().heal(apart.concat());
+        sim.sleep(AGES).await;
+        publish(&sim, node(0, 0), "f", "first").await;
+        sees(&sim, &open(&sim, node(1, 0)).await, "f", "first").await;
+    });
+}

@@ -21,6 +21,23 @@ async fn late_file(client: &Client) -> Stat {
     files.into_iter().find(|file| file.path.as_bytes().starts_with(b"f.late")).expect("there is a late file")
 }
 
+#[test]
+fn a_snapshot_keeps_a_late_file_that_is_deleted() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let writer = open(sim, HOME).await;
+        let missed = append_to_open_file(sim, &writer).await;
+        open(sim, FAR).await.rename("f", "g").await.unwrap();
+        writer.write("f", missed).await.unwrap();
+        writer.put("f", "next").await.unwrap();
+        sees(sim, &writer, "g", "").await;
+        let late = String::from_utf8(late_file(&writer).await.path.as_bytes().to_vec()).unwrap();
+        writer.session.create_snapshot("kept").await.unwrap();
+        delete(sim, HOME, &late).await;
+        space_is_freed(sim, HOME).await;
+        assert_eq!(text_at(&writer.session.snapshot("kept").await.unwrap(), &late).await.unwrap(), "missed");
+    });
+}
+
 /// Two at different nodes that go on from their cut's time by the same step.
 async fn sessions_with_one_stamp(sim: &Sim) -> (Client, Client) {
     let mut opened = std::collections::BTreeMap::new();

@@ -216,3 +216,36 @@ fn new_writes_sort_above_a_floor_whose_own_writes_are_lost() {
         queued.acknowledged().await.unwrap();
     });
 }
+
+#[test]
+fn a_write_waits_for_a_cause_that_only_its_nodes_dropped_cut_had() {
+    unsettled_case(&[BRIEF], async |sim| {
+        let disks = back_up(sim, 0);
+        let client = open(&sim.with_timeout(AGES * 5), HOME).await;
+        client.put("cause", "data").await.unwrap();
+        client.session.publish().await.unwrap();
+        sim.sleep(ms(50)).await;
+        let lane = client.session.token().await.unwrap().position.unwrap().lane;
+        let newer = sim.world().back_up(HOME);
+        restore(sim, disks);
+        sim.world().end_process(HOME, Crash::Kill);
+        sim.sleep(AGES).await;
+        publish(sim, node(0, 1), "other", "data").await;
+        floor_passes(sim, node(0, 1)).await;
+
+        // The node seals the write before any round has made it drop its cut.
+        let uncut = sim.world().lose(|from, to, it| {
+            (from == HOME) != (to == HOME) && matches!(it, Message::ToVoter(_) | Message::ToCutter(_))
+        });
+        sim.world().lose(move |_, _, it| {
+            matches!(it, Message::Copy { run, .. } | Message::Shipped { run, .. } if run.lane == lane)
+        });
+        restart_with(sim, HOME, Some(newer));
+        sim.sleep(ms(1200)).await;
+        client.put("effect", "data").await.unwrap();
+        assert_eq!(client.home(), Some(HOME));
+        sim.world().heal([uncut]);
+        sim.sleep(SOON).await;
+        assert_eq!(read(sim, node(0, 1), "effect").await, read(sim, node(0, 1), "cause").await);
+    });
+}

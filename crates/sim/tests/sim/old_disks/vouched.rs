@@ -56,6 +56,27 @@ fn a_vouched_site_publishes_no_rename_of_freed_bytes() {
     });
 }
 
+#[test]
+fn a_session_goes_on_at_a_full_site_that_loses_power_and_is_rightly_vouched_for() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        disks_with_a_metadata_only_file(sim).await;
+        let client = open(sim, FAR).await;
+        let apart = sim.world().isolate(FAR.site);
+        // No other site hears of the cut that it reads last.
+        let unheard = sim.world().lose(|from, to, _| from.site != to.site);
+        delete(sim, FAR, "g").await;
+        client.refresh().await.unwrap();
+        assert_eq!(text(&client, "g").await, None);
+        cut_power(sim, &[0, 1, 2].map(|number| node(FAR.site.0, number)));
+        sim.sleep(SOON).await;
+        assert!(sim.vouch(FAR.site).await);
+        sim.sleep(SOON).await;
+        sim.world().heal(apart.into_iter().chain([unheard]));
+        fill(sim, FAR.site.0, Fullness::Roomy);
+        assert_eq!(text(&client, "f").await.unwrap(), "bytes");
+    });
+}
+
 /// A site that is added then knows no more of what was freed.
 #[test]
 fn nor_once_the_site_that_freed_them_is_retired_unheard() {
@@ -128,7 +149,16 @@ fn a_vouched_cut_outlasts_a_disk_from_before_the_restore() {
 /// The disk that was not restored has the later floor, so the cut with the rename counts as superseded.
 #[test]
 fn a_published_rename_shows_at_once_when_the_disk_that_was_not_restored_returns() {
-    case(&[BRIEF, BRIEF], async |sim| {
+    rename_beside_an_absent_newer_disk(true);
+}
+
+#[test]
+fn so_it_does_if_no_other_site_has_heard_that_it_was_published() {
+    rename_beside_an_absent_newer_disk(false);
+}
+
+fn rename_beside_an_absent_newer_disk(is_heard_of: bool) {
+    case(&[BRIEF, BRIEF], async move |sim| {
         publish(sim, HOME, "f", "bytes").await;
         let mut disks = back_up(sim, 0);
         let (newer, _) = disks.pop().unwrap();
@@ -137,6 +167,7 @@ fn a_published_rename_shows_at_once_when_the_disk_that_was_not_restored_returns(
         floor_passes(sim, HOME).await;
         sim.sleep(AGES).await;
         let apart = sim.world().isolate(HOME.site);
+        let unheard = sim.world().lose(move |from, to, _| !is_heard_of && from.site != to.site);
         sim.world().end_process(newer, Crash::Kill);
         restore(sim, disks);
         sim.sleep(SOON).await;
@@ -147,6 +178,7 @@ fn a_published_rename_shows_at_once_when_the_disk_that_was_not_restored_returns(
         sim.sleep(SOON).await;
         sim.world().end_process(node(0, 1), Crash::Kill);
         cut_power(sim, &[HOME, newer]);
+        sim.world().heal([unheard]);
         let unshipped = stop_shipping(sim, |_| true);
         sim.world().heal(apart);
         assert_eq!(read(sim, HOME, "g").await.as_deref(), Some("bytes"));
