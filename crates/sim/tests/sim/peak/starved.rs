@@ -57,21 +57,21 @@ fn starve(sim: &Sim, node: NodeId) {
     sim.world().report_strain(node, 0.85);
 }
 
-/// No write may take longer than `limit`, and from the fifth second on none over a second.
+/// No write may take longer than `limit`, and from the fourth second on none over a second.
 fn recovers(limit: Duration, fault: impl AsyncFn(&Sim) + Copy + 'static) {
     for seed in 0..2 {
         Sim::run(seed, &[SITE; 3], Trace::Off, async move |sim| {
             let delays = delays(&sim, fault(&sim)).await;
             println!("{delays:.2?}");
             let is_within = |delays: &[Duration], limit| delays.iter().all(|&it| it < limit);
-            assert!(is_within(&delays, limit) && is_within(&delays[4..], ms(1000)), "progress: {delays:.2?}");
+            assert!(is_within(&delays, limit) && is_within(&delays[3..], ms(1000)), "progress: {delays:.2?}");
         });
     }
 }
 
 #[test]
 fn a_starved_machine_delays_no_lane_for_long() {
-    recovers(ms(2500), async |sim| starve(sim, node(1, 3)));
+    recovers(ms(2000), async |sim| starve(sim, node(1, 3)));
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn nor_do_a_starved_author_and_its_starved_primaries() {
 
 #[test]
 fn nor_do_two_starved_neighbours() {
-    recovers(ms(3500), async |sim| [node(1, 3), node(1, 4)].into_iter().for_each(|it| starve(sim, it)));
+    recovers(ms(3000), async |sim| [node(1, 3), node(1, 4)].into_iter().for_each(|it| starve(sim, it)));
 }
 
 #[test]
