@@ -159,9 +159,17 @@ fn no_early_view_shows_such_a_file_once_its_bytes_can_be_freed() {
 }
 
 #[test]
-#[should_panic(expected = "progress: ")]
+#[should_panic(expected = "bytes that no file has are missing")]
 fn a_full_site_catches_up_without_a_freed_late_file() {
-    case(&[BRIEF, BRIEF, BRIEF], free_a_late_file_that_an_early_view_showed);
+    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        free_a_late_file_that_an_early_view_showed(sim).await;
+        for site in [0, 2, 0, 2] {
+            sim.declare_lost(&sim.status_of(SiteId(site)).await.unwrap()).await;
+            sim.sleep(AGES).await;
+        }
+        let missing = sim.status_of(SiteId(2)).await.unwrap().missing;
+        assert!(missing.is_empty(), "bytes that no file has are missing: {missing:?}");
+    });
 }
 
 #[test]
