@@ -85,10 +85,6 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | --- | --- |
 | [False conflicts of resent writes](unfinished/resent-conflicts.patch) | It has a test in the index. No range of seeds has run with it. |
 
-## Checks that are too loose
-
-- No test checks that one site keeps its history when another's gives way.
-
 ## Found since by reading, with no test
 
 - A follower that is busy skips a file which was rewritten or deleted between two of its looks.

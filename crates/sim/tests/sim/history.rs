@@ -117,6 +117,18 @@ fn a_site_that_writers_fill_keeps_its_history_until_deletes_need_the_room() {
 }
 
 #[test]
+fn a_site_keeps_its_history_when_anothers_gives_way() {
+    case(&[LONG, LONG], async |sim| {
+        open(sim, HOME).await.put("f", noise(0, 200 << 10)).await.unwrap();
+        let time = put_and_delete(sim).await - 1;
+        sim.sleep(AGES).await;
+        shrink_disks(sim, 1, 256 << 10);
+        sim.sleep(AGES * 2).await;
+        assert_eq!((has_it(sim, HOME, time).await, has_it(sim, ABROAD, time).await), (true, false));
+    });
+}
+
+#[test]
 fn the_longest_history_holds_while_the_site_restarts_without_its_node() {
     unsettled_case(&[BRIEF], async |sim| {
         sim.world().history = LONG.history;
