@@ -5,6 +5,7 @@ mod access;
 mod adoption;
 mod balancing;
 mod catching_up;
+mod conflicts;
 mod crash_loops;
 mod early;
 mod early_restarts;
