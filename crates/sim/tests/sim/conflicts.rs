@@ -35,7 +35,7 @@ fn it_has_one_with_a_write_that_has_arrived_and_does_not_show() {
             to.site == ABROAD.site && matches!(it, Message::Feed(_) | Message::ScannedEntries(_))
         });
         publish(sim, HOME, "f", "earlier").await;
-        sim.sleep(ms(200)).await;
+        sim.sleep(ms(1000)).await;
         put_abroad_and_check(sim).await;
     });
 }

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use plait_model::SiteId;
 use plait_model::status::inventory;
 use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::round::ToVoter;
 use plait_protocol::wire::sweep::{Refill, Sweep};
 use plait_sim::{Conditions, Crash, Fullness, node, noise};
 
@@ -527,20 +528,18 @@ fn a_flushed_file_outlasts_a_declaration_that_its_cutter_hears_first() {
 
 #[test]
 fn no_copy_is_short_of_lost_bytes_while_one_holder_is_late_to_sweep() {
-    for late in 0..2 {
-        case(&[BRIEF, Shape { retention: BRIEF.retention, ..Shape::of(2) }], async move |sim| {
-            let client = flush_and_fill(sim).await;
-            client.put("g", "never came").await.unwrap();
-            lose_the_large_site(sim, client).await;
-            fill(sim, SMALL.0, Fullness::Roomy);
-            sim.sleep(SOON).await;
-            assert!(sim.status_of(SMALL).await.unwrap().gone_bytes > 0);
-            sim.world().lose(move |_, to, it| {
-                to == node(SMALL.0, late) && matches!(it, Message::Sweep(Sweep::Answer { .. }))
-            });
-            floor::delete(sim, node(SMALL.0, 0), "g").await;
-            sim.sleep(AGES).await;
-            assert_eq!(sim.status_of(SMALL).await.unwrap().short_of_copies_bytes, 0);
-        });
-    }
+    case(&[BRIEF, Shape { retention: BRIEF.retention, ..Shape::of(2) }], async |sim| {
+        let client = flush_and_fill(sim).await;
+        client.put("g", "never came").await.unwrap();
+        lose_the_large_site(sim, client).await;
+        fill(sim, SMALL.0, Fullness::Roomy);
+        sim.sleep(SOON).await;
+        assert!(sim.status_of(SMALL).await.unwrap().gone_bytes > 0);
+        // Only the cutter's node goes by the floor that passes the delete.
+        sim.world().lose(|_, _, it| matches!(it, Message::ToVoter(ToVoter::Revise { .. })));
+        floor::delete(sim, node(SMALL.0, 0), "g").await;
+        sim.sleep(AGES).await;
+        let status = sim.status_of(SMALL).await.unwrap();
+        assert!(status.gone_bytes > 0 && status.short_of_copies_bytes == 0, "{status:?}");
+    });
 }
