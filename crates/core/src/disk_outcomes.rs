@@ -43,7 +43,9 @@ impl Node {
             }
             Outcome::Damaged { lane, range } => self.reclaimer.damaged(cx, lane, range),
             Outcome::Released { lane, ranges } => self.reclaimer.released(cx, lane, &ranges),
-            Outcome::Truncated { .. } => unreachable!("the tail recovery awaits it"),
+            Outcome::Truncated { lane, ranges } => {
+                self.abandoned.truncated(cx, (&mut self.primaries, &mut self.terms), lane, &ranges)
+            }
             Outcome::Thinner { lane, range } => outcomes::thinner(cx, lane, range),
             Outcome::Freed { id, put_off, total, lacking, stock } => {
                 self.reclaimer.sweeper.freed(cx, id, put_off, (total, lacking, stock))

@@ -40,16 +40,20 @@ impl Node {
         match input {
             Input::Peer(from, message) => {
                 topologies::heard(cx, from);
+                self.contact.heard(cx, from);
                 self.receive(from, message)
             }
             Input::Connected(conn, principal) => {
-                self.challenges.connected(conn);
+                self.challenges.connected(cx.now(), conn);
                 self.guard.connected(conn, principal.clone());
                 self.home.connected(conn, principal);
             }
-            Input::Request(conn, request) => self.challenges.pass(cx, conn, request, |cx, request| {
-                self.guard.request(cx, &mut self.voter, &mut self.home, conn, request)
-            }),
+            Input::Request(conn, request) => {
+                let clock = self.voter.clock(cx);
+                self.challenges.pass(cx, clock, conn, request, |cx, request| {
+                    self.guard.request(cx, &mut self.voter, &mut self.home, conn, request)
+                })
+            }
             Input::Unfinished(read) => self.home.take_over(cx, &self.voter, read),
             Input::Disconnected(conn) => {
                 self.challenges.disconnected(conn);
@@ -76,6 +80,10 @@ impl Node {
         match message {
             Message::Copy { run, after, hurried, is_spare, prepared_floor_checksum, restarts } => {
                 let (primary, lane, batches) = (from, run.lane, run.verify());
+                if !batches.last().is_some_and(|last| self.abandoned.takes_copy(cx, lane, last.header.end()))
+                {
+                    return;
+                }
                 self.holder.copy(
                     cx,
                     &mut self.terms,
@@ -96,9 +104,9 @@ impl Node {
                     self.primaries.copied(cx, it)
                 }
             }
-            Message::Tails(Tails::AskCopied { asker, lanes }) => {
+            Message::Tails(Tails::AskCopied { asker, is_restored, lanes }) => {
                 self.holder.drop_copies_from(from);
-                tails::answer(cx, (&self.primaries, &self.terms), (from, asker), lanes)
+                tails::answer(cx, (&self.primaries, &self.terms), (from, asker), is_restored, lanes)
             }
             Message::Tails(Tails::Copied { .. }) => {}
             Message::Ping(lane) => cx.send(from, Message::Pong(lane)),
@@ -107,6 +115,12 @@ impl Node {
                     primary.note_reachable(from);
                 }
             }
+            Message::AskSealing { lane, end, id } => {
+                if self.primaries.get(lane).is_some_and(|primary| end <= primary.next()) {
+                    cx.send(from, Message::Sealing { lane, id })
+                }
+            }
+            Message::Sealing { lane, id } => self.holder.answered(cx, &mut self.terms, lane, id),
             Message::Pull(pull) => self.shipper.pull(cx, from, pull),
             Message::Awaited(lane) => cx.note_awaited(lane),
             Message::Stop { stream } => self.shipper.stop(from, stream),

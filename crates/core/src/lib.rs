@@ -19,6 +19,7 @@ mod report;
 mod round;
 mod round_messages;
 mod ship;
+mod stale_writes;
 mod state;
 mod vitals;
 mod zones;
@@ -44,6 +45,7 @@ use self::home::challenges::Challenges;
 pub use self::home::{FastPath, Local, Passed, Taken, Unfinished};
 use self::index::shards::Shards;
 pub use self::input::Input;
+use self::lane::abandoned::Abandoned;
 use self::lane::holder::Holder;
 use self::lane::primary::Primaries;
 use self::lane::tails::TailRecovery;
@@ -54,6 +56,7 @@ use self::round::topologies::Topologies;
 use self::round::voter::Voter;
 use self::ship::shipper::Shipper;
 use self::ship::standby::Standby;
+use self::stale_writes::Contact;
 pub use self::state::archive::Footprint;
 pub use self::state::beat::next_batch;
 use self::state::context::Context;
@@ -65,6 +68,8 @@ pub use self::vitals::Vitals;
 pub struct Node {
     cx: Context,
     challenges: Challenges,
+    contact: Contact,
+    abandoned: Abandoned,
     guard: Guard,
     home: Home,
     primaries: Primaries,
@@ -113,6 +118,8 @@ impl Node {
         }
         let mut node = Self {
             challenges: Challenges::default(),
+            contact: Contact(clocks.now),
+            abandoned: Abandoned::default(),
             guard,
             home,
             primaries,
@@ -237,9 +244,10 @@ impl Node {
             self.cx.note_pause(clocks.now);
         }
         // Only the wall clock counts the time for which a machine was suspended.
-        self.challenges.note_gap(gap.max(Duration::from_nanos(clocks.wall.saturating_sub(self.cx.wall()))));
+        let standstill = gap.max(Duration::from_nanos(clocks.wall.saturating_sub(self.cx.wall())));
         let io = self.cx.io_mut();
         (io.now, io.wall) = (io.now + gap, clocks.wall);
+        self.note_standstill(standstill);
     }
 
     pub fn handle(&mut self, clocks: Clocks, input: Input) {
@@ -299,6 +307,7 @@ impl Node {
     }
 
     fn tick(&mut self) {
+        self.review_stale_writes();
         let cx = &mut self.cx;
         cx.adjust_pace();
         cx.tend_links();

@@ -1,4 +1,5 @@
-//! Holds back the writes that may have lain in a socket while the node stood still, until their client shows that it waits.
+//! Holds back the writes that may have lain in a socket while the node stood still or their link was down, until their client
+//! shows that it waits.
 //!
 //! A write sorts by the time at which it was sent. If its job has died since, the site has gone on without it, and a delete
 //! would void all that was appended meanwhile.
@@ -6,15 +7,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plait_model::codec;
-use plait_protocol::ms;
+use plait_model::{Time, codec};
 use plait_protocol::wire::client::{Reply, Request};
+use plait_protocol::{Now, ms};
 
 use crate::state::context::Context;
 use crate::state::io::ConnId;
+use crate::state::pace::Every;
 
 /// A write that is later by less is as good as simultaneous with those that it sorts below.
 const STANDSTILL: Duration = ms(500);
+/// After such a silence, a write that is stamped this long ago may have waited for its link.
+const SILENCE: Duration = ms(1000);
 /// A client that has sent more is told to leave, and sends it again.
 const MOST_HELD: usize = 4 << 20;
 
@@ -22,16 +26,28 @@ enum Client {
     /// It has been there since the standstill with this number.
     Present(u64),
     Challenged {
+        /// The last standstill before the challenge. After another, the answer may be old too.
+        since: u64,
         held: Vec<Request>,
         bytes: usize,
     },
     Dismissed,
 }
 
+struct Connection {
+    client: Client,
+    heard: Now,
+    /// The node has stopped reading from it since then.
+    was_congested: bool,
+    /// It has been silent, and has not shown since that its requests are new.
+    was_silent: bool,
+}
+
 #[derive(Default)]
 pub struct Challenges {
     standstills: u64,
-    clients: BTreeMap<ConnId, Client>,
+    connections: BTreeMap<ConnId, Connection>,
+    reviewing: Every,
 }
 
 impl Challenges {
@@ -40,35 +56,63 @@ impl Challenges {
         self.standstills += u64::from(gap > STANDSTILL);
     }
 
-    pub fn connected(&mut self, conn: ConnId) {
-        self.clients.insert(conn, Client::Present(self.standstills));
+    /// The silence of a connection that is not read says nothing of its link.
+    pub fn note_congestion(&mut self, now: Now, is_congested: impl Fn(ConnId) -> bool) {
+        if self.reviewing.due(now, SILENCE / 4) {
+            let recent = self.connections.iter_mut().filter(|(_, it)| now < it.heard + SILENCE);
+            recent.for_each(|(&conn, it)| it.was_congested |= is_congested(conn));
+        }
+    }
+
+    /// `None` once it has disconnected.
+    pub fn last_heard(&self, conn: ConnId) -> Option<Now> {
+        self.connections.get(&conn).map(|it| it.heard)
+    }
+
+    pub fn connected(&mut self, now: Now, conn: ConnId) {
+        let client = Client::Present(self.standstills);
+        self.connections
+            .insert(conn, Connection { client, heard: now, was_congested: false, was_silent: false });
     }
 
     pub fn disconnected(&mut self, conn: ConnId) {
-        self.clients.remove(&conn);
+        self.connections.remove(&conn);
     }
 
-    /// Calls `serve` with each request whose turn has come.
+    /// Calls `serve` with each request whose turn has come. `clock` is the site's.
     pub fn pass(
         &mut self,
         cx: &mut Context,
+        clock: Time,
         conn: ConnId,
         request: Request,
         mut serve: impl FnMut(&mut Context, Request),
     ) {
-        let Some(client) = self.clients.get_mut(&conn) else { return };
-        if matches!((&*client, &request), (&Client::Present(since), Request::Write(_)) if since != self.standstills)
-        {
-            cx.reply(conn, Reply::Challenge);
-            *client = Client::Challenged { held: Vec::new(), bytes: 0 };
+        let Some(Connection { client, heard, was_congested, was_silent }) = self.connections.get_mut(&conn)
+        else {
+            return;
+        };
+        *was_silent |= !std::mem::take(was_congested) && cx.now() > *heard + SILENCE;
+        *heard = cx.now();
+        if let (&Client::Present(since), Request::Write(op)) = (&*client, &request) {
+            // A stamp that is far ahead comes from another site's clock, and says nothing of its age.
+            *was_silent &= op.edits.is_empty() || Duration::from_nanos(op.time.abs_diff(clock)) > SILENCE;
+            if since != self.standstills || (*was_silent && !op.edits.is_empty()) {
+                cx.reply(conn, Reply::Challenge);
+                *client = Client::Challenged { since: self.standstills, held: Vec::new(), bytes: 0 };
+            }
         }
         match (&mut *client, request) {
             (Client::Present(_), request) => serve(cx, request),
+            (Client::Challenged { since, .. }, Request::Present) if *since != self.standstills => {
+                *since = self.standstills;
+                cx.reply(conn, Reply::Challenge);
+            }
             (Client::Challenged { held, .. }, Request::Present) => {
                 held.drain(..).for_each(|request| serve(cx, request));
-                *client = Client::Present(self.standstills);
+                (*client, *was_silent) = (Client::Present(self.standstills), false);
             }
-            (Client::Challenged { held, bytes }, request) => {
+            (Client::Challenged { held, bytes, .. }, request) => {
                 *bytes += size_of::<Request>() + codec::encode(&request).len();
                 held.push(request);
                 if *bytes > MOST_HELD {

@@ -91,6 +91,8 @@ pub struct Ack {
     awaits: Stated,
     /// A later batch must [clear](BatchIndex::cleared) it.
     borrows: bool,
+    /// It changes files, unlike a staged block.
+    writes: bool,
     urgency: Urgency,
     pub staged: Vec<(Seq, Piece)>,
     /// The prepared floor must still allow it.
@@ -225,6 +227,18 @@ impl Author {
         self.sealed
     }
 
+    /// When the first unsealed batch was made.
+    pub fn unsealed_since(&self) -> Option<Now> {
+        self.unsealed.front().map(|batch| batch.made)
+    }
+
+    /// The connections whose changes are not sealed yet, some of them repeated.
+    pub fn unsealed_writers(&self) -> impl Iterator<Item = ConnId> {
+        let closed = self.unsealed.iter().flat_map(|batch| &batch.acks).filter(|ack| ack.writes);
+        let open = self.chunks.iter().filter(|chunk| !chunk.records.is_empty()).map(|chunk| &chunk.ack);
+        closed.chain(open).map(|ack| ack.conn)
+    }
+
     pub fn is_congested(&self) -> bool {
         self.end.saturating_sub(self.sealed) > CONGESTED
     }
@@ -290,6 +304,7 @@ impl Author {
                     position,
                     awaits: Stated::default(),
                     borrows: false,
+                    writes: false,
                     urgency: Urgency::None,
                     staged: Vec::new(),
                     claim: Claim::default(),
@@ -495,7 +510,13 @@ impl Author {
                 (false, true) => Stated { sealed: 0, follows: batch.header.start },
                 (false, false) => Stated::default(),
             };
-            Ack { position: Position { end: self.end, ..chunk.ack.position }, awaits, borrows, ..chunk.ack }
+            Ack {
+                position: Position { end: self.end, ..chunk.ack.position },
+                awaits,
+                borrows,
+                writes,
+                ..chunk.ack
+            }
         };
         let acks = self.chunks.drain(..).map(ack).collect();
         self.unsealed.push_back(Unsealed { end: self.end, made: cx.now(), states, acks });

@@ -100,9 +100,15 @@ impl Holder {
         let has_room = cx.disk().backlog() + self.queued.bytes() < MOST_BACKLOG
             && !cx.disk().held.get(&copy.lane).is_some_and(is_scattered);
         if !is_barred && !copy.batches.is_empty() && has_room {
-            self.queued.push(cx.now(), copy);
+            self.queued.push(cx, copy);
             self.confirm_copies(cx, terms);
         }
+    }
+
+    /// Takes a [`Message::Sealing`].
+    pub fn answered(&mut self, cx: &mut Context, terms: &mut TermKeeper, lane: LaneId, id: RequestId) {
+        self.queued.answered(cx.now(), lane, id);
+        self.confirm_copies(cx, terms);
     }
 
     fn store(&mut self, cx: &mut Context, copy: SecondCopy) {

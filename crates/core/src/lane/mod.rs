@@ -1,5 +1,6 @@
 //! The life of a lane: its author fills batches, primaries seal them at each site, and holders serve them.
 
+pub mod abandoned;
 pub mod author;
 mod borrowed;
 mod closing;

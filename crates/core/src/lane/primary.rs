@@ -94,6 +94,10 @@ impl Primary {
         batches.into_iter().for_each(|(batch, follows)| self.sealer.push(cx, vec![batch], follows));
     }
 
+    pub fn drop_unsealed(&mut self) {
+        self.sealer.drop_unsealed();
+    }
+
     pub fn copied(&mut self, cx: &mut Context, by: NodeId, range: &Range<Offset>) {
         self.sealer.copied(cx, by, range);
     }
@@ -241,7 +245,7 @@ impl Head for Primary {
     }
 
     fn is_live(&self, cx: &Context) -> bool {
-        // A node that pulls one of its own lanes has restarted since it wrote there.
+        // A node that pulls one of its own lanes no longer writes there.
         self.puller.as_ref().is_none_or(|puller| puller.is_direct() && self.lane.author() != cx.me())
     }
 
@@ -272,6 +276,11 @@ pub struct Primaries {
 impl Primaries {
     pub fn keep_own(&mut self, lane: LaneId) {
         self.lanes.insert(lane, Primary::new(lane, None));
+    }
+
+    pub fn give_up_own(&mut self, lane: LaneId) {
+        self.lanes.remove(&lane);
+        self.review = Every::default();
     }
 
     pub fn keep_for_neighbour(&mut self, now: Now, lane: LaneId) {

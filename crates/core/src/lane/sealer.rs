@@ -295,6 +295,10 @@ impl Sealer {
         self.spans.retain(|span| span.range.end > offset);
     }
 
+    pub fn drop_unsealed(&mut self) {
+        self.spans.truncate(self.first_unsealed());
+    }
+
     /// Whether the lane waits for this node's disk alone, and the partner's was prompt.
     pub fn is_outrun(&self) -> bool {
         self.spans

@@ -28,7 +28,7 @@ const ASK_EVERY: Duration = ms(100);
 type Question = Vec<(LaneId, Option<TermId>)>;
 
 /// How far some site has taken the lane, or an operator has given it up.
-fn settled(cx: &Context, lane: LaneId) -> Offset {
+pub fn settled(cx: &Context, lane: LaneId) -> Offset {
     let cuts = cx.cuts().elsewhere.0.values().chain([&cx.cuts().known]).map(|cut| cut.upto(lane));
     let lost = cx.topology().lost.iter().filter(|lost| lost.lane == lane).map(|lost| lost.range.end);
     cuts.chain(lost).max().unwrap_or(0)
@@ -38,16 +38,25 @@ fn held(cx: &Context, lane: LaneId) -> Offset {
     cx.disk().held.get(&lane).map_or(0, |ranges| ranges.end())
 }
 
+pub fn note_discarded(cx: &mut Context, lane: LaneId, ranges: &Ranges) {
+    for range in ranges.iter() {
+        tracing::info!(%lane, ?range, "discarded writes that were never acknowledged");
+        cx.note_discarded(lane, range);
+    }
+}
+
 /// Answers a starting node.
 pub fn answer(
     cx: &mut Context,
     (primaries, terms): (&Primaries, &TermKeeper),
     (to, asker): (NodeId, u64),
+    is_restored: bool,
     question: Question,
 ) {
     let end = |(lane, term): (LaneId, Option<TermId>)| {
-        // The asker's terms may come from a backup, so the answer also covers all that the site has published.
-        let confirmed = term.map_or(Some(0), |term| terms.end_of(term)).filter(|_| cx.is_caught_up());
+        // Terms from a backup may lack later ones, so the answer must then cover all that the site has published.
+        let knows_enough = cx.is_caught_up() || (term.is_some() && !is_restored);
+        let confirmed = term.map_or(Some(0), |term| terms.end_of(term)).filter(|_| knows_enough);
         let taken = primaries.get(lane).map_or(0, |primary| primary.next());
         (lane, confirmed.unwrap_or(Offset::MAX).max(taken).max(held(cx, lane)).max(settled(cx, lane)))
     };
@@ -108,10 +117,7 @@ impl TailRecovery {
     }
 
     pub fn truncated(&mut self, cx: &mut Context, lane: LaneId, ranges: &Ranges) {
-        for range in ranges.iter() {
-            tracing::info!(%lane, ?range, "discarded writes that were never acknowledged");
-            cx.note_discarded(lane, range);
-        }
+        note_discarded(cx, lane, ranges);
         self.tails.remove(&lane);
         cx.wake_now();
     }
@@ -136,7 +142,11 @@ impl TailRecovery {
         }
         if self.asking.due(now, ASK_EVERY) {
             for (&node, question) in &self.unheard {
-                let ask = Tails::AskCopied { asker: cx.incarnation(), lanes: question.clone() };
+                let ask = Tails::AskCopied {
+                    asker: cx.incarnation(),
+                    is_restored: cx.is_restored(),
+                    lanes: question.clone(),
+                };
                 cx.send(node, Message::Tails(ask));
             }
         }

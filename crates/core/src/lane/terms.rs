@@ -61,6 +61,18 @@ impl TermKeeper {
         id
     }
 
+    pub fn begin_lane(&mut self, cx: &mut Context, lane: LaneId) {
+        self.terms.counted.insert(lane, Counted::default());
+        self.save(cx);
+    }
+
+    /// What is left of the lane may now be sealed with any partner.
+    pub fn end_lane(&mut self, cx: &mut Context, lane: LaneId) {
+        self.terms.counted.remove(&lane);
+        self.counting.retain(|&(counted, _), _| counted != lane);
+        self.save(cx);
+    }
+
     /// Gives the confirmations that count now.
     pub fn saved(&mut self, id: JobId) -> Vec<Confirmation> {
         self.saved = self.saved.max(id);

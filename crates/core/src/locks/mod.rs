@@ -344,6 +344,10 @@ impl Locks {
         turns
     }
 
+    pub fn lane_replaced(&mut self, cx: &Context, which: usize) {
+        self.pending_writes.lane_replaced(cx, which);
+    }
+
     /// Comes after the turns that [`Self::advance`] gave have been taken.
     pub fn settle(
         &mut self,

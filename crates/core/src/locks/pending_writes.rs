@@ -30,6 +30,8 @@ struct Open {
 pub struct PendingWrites {
     last: u64,
     open: BTreeMap<u64, Open>,
+    /// Until then a partner may still take copies of a lane that the node has given up.
+    unsettled_until: Now,
     /// Finds what this node's earlier processes left on any disk.
     pub read_barrier: Option<ReadBarrier>,
     has_rounded_up: bool,
@@ -52,6 +54,13 @@ impl PendingWrites {
 
     fn number_at(&self, time: Now) -> u64 {
         (time.as_nanos() as u64).max(self.last + 1)
+    }
+
+    pub fn lane_replaced(&mut self, cx: &Context, which: usize) {
+        self.open.values_mut().filter_map(|open| open.ends.as_mut()).for_each(|ends| ends[which] = 0);
+        if !self.open.is_empty() {
+            self.unsettled_until = cx.now() + cx.pace().suspicion * 2;
+        }
     }
 
     /// Stands for all that begin until then.
@@ -96,7 +105,10 @@ impl PendingWrites {
         for (&number, open) in self.open.iter_mut().filter(|(_, open)| open.ends.is_none()) {
             open.ends = appended(open.conn, (!open.voters.is_empty()).then_some(number));
         }
-        let is_sealed = |open: &Open| open.ends.is_some_and(|[a, b]| a <= sealed[0] && b <= sealed[1]);
+        let is_sealed = |open: &Open| {
+            cx.now() >= self.unsettled_until
+                && open.ends.is_some_and(|[a, b]| a <= sealed[0] && b <= sealed[1])
+        };
         let mut voters = BTreeSet::new();
         while let Some(first) = self.open.first_entry().filter(|first| is_sealed(first.get())) {
             voters.extend(first.remove().voters);

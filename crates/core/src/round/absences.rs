@@ -144,6 +144,10 @@ impl Absences {
                 Note::Outdated(at) if cx.now() > *at + cx.pace().suspicion => {
                     self.notes.insert(node, Note::Due(ends));
                 }
+                // The end of a lane that was given up may be gone.
+                Note::Due(old) if old.map(|(lane, _)| lane) != ends.map(|(lane, _)| lane) => {
+                    self.notes.insert(node, Note::Due(ends));
+                }
                 Note::Due(ends)
                     if is_published(cx, &cut, node, ends)
                         && self.told.keys().all(|lane| lane.author() != node) =>

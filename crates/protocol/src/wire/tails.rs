@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Tails {
     /// Each lane comes with the receiver's term whose copies counted, if any did.
-    AskCopied { asker: u64, lanes: Vec<(LaneId, Option<TermId>)> },
+    AskCopied { asker: u64, is_restored: bool, lanes: Vec<(LaneId, Option<TermId>)> },
     /// For each lane, an offset beyond which the sender has confirmed nothing in that term, or `Offset::MAX`.
     Copied { asker: u64, lanes: Vec<(LaneId, Offset)> },
 }

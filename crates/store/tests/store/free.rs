@@ -364,6 +364,21 @@ fn a_release_deletes_only_the_files_that_lie_within_its_range() {
 }
 
 #[test]
+fn batches_are_written_again_right_after_their_truncation() {
+    for (kept, count) in [(0, 3), (2, 3), (17, 50)] {
+        let (dir, batches) = (tempdir().unwrap(), lane(&vec![100_000; count]));
+        let mut rig = Rig::open(dir.path(), options(SEGMENT));
+        batches.chunks(1).for_each(|batch| rig.write(batch));
+        rig.send(Job::Truncate { lane: LANE, from: batches[kept].header.start });
+        rig.wait(|outcome| matches!(outcome, Outcome::Truncated { .. }).then_some(()));
+        rig.write(&batches[kept..]);
+        assert_eq!(rig.ship(0..spans(&batches).end()).len(), count);
+        rig.close();
+        assert_eq!(Rig::open(dir.path(), options(SEGMENT)).ship(0..spans(&batches).end()).len(), count);
+    }
+}
+
+#[test]
 fn a_truncation_discards_the_last_batches_for_good() {
     let (dir, batches) = (tempdir().unwrap(), lane(&[100_000; 50]));
     let mut rig = Rig::open(dir.path(), options(SEGMENT));

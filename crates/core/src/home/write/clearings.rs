@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use plait_model::access::Bearer;
 use plait_model::change::Amendment;
-use plait_model::{Change, Container, Deps, OrderKey, Path, Position, limits};
+use plait_model::{Change, Container, Deps, LaneId, Offset, OrderKey, Path, Position, limits};
 use plait_protocol::ms;
 use plait_protocol::wire::client::{At, Edit, Op, Read, Response, Value};
 
@@ -84,6 +84,18 @@ impl Clearings {
             self.bytes += weight(&file);
             self.waiting.insert(file, (clearing, None));
         }
+    }
+
+    /// The lane ends there, so no floor need ever have what lies beyond.
+    pub fn forget_beyond(&mut self, lane: LaneId, end: Offset) {
+        let is_beyond = |it: &mut Clearing| it.position.lane == lane && it.position.end > end;
+        self.waiting.retain(|file, (first, latest)| {
+            latest.take_if(is_beyond);
+            let stays = !is_beyond(first) || latest.take().map(|latest| *first = latest).is_some();
+            self.bytes -= if stays { 0 } else { weight(file) };
+            stays
+        });
+        self.due.retain(|file| self.waiting.contains_key(file));
     }
 
     pub fn advance(&mut self, cx: &mut Context, author: &mut Author) {

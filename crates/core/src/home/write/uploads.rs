@@ -40,6 +40,11 @@ impl Uploads {
         claim.cut.is_none() && claim.staged.iter().all(is_fresh)
     }
 
+    /// This process has given up a lane of its own, which was sealed so far.
+    pub fn note_own(&mut self, lane: LaneId, sealed: Offset) {
+        self.fresh.extend((sealed > 0).then_some((lane, 0)));
+    }
+
     /// `own` says how far the lanes of this process are sealed.
     pub fn receive(
         &mut self,

@@ -113,9 +113,15 @@ impl Writer {
         self.allowance < 0.0 || share.is_heavy(rate, self.bulk) || op.more || (self.bulk && !calm)
     }
 
-    /// Carries on in a new log of the other lane, after its last acknowledged position.
+    /// Carries on in a new log of the other lane.
     pub fn change_lane(&mut self, log: LogId) {
-        (self.bulk, self.log.id) = (!self.bulk, log);
+        self.bulk = !self.bulk;
+        self.change_log(log);
+    }
+
+    /// Carries on in a new log, after its last acknowledged position.
+    pub fn change_log(&mut self, log: LogId) {
+        self.log.id = log;
         let positions = self.acknowledged.iter().map(|&(_, position)| position).collect();
         self.log.opening = Some(Deps { positions, whole: None });
     }

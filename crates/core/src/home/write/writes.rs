@@ -55,13 +55,16 @@ pub struct Writes {
     clearings: Clearings,
 }
 
+fn begin_lane(cx: &mut Context, primaries: &mut Primaries, bulk: bool) -> Author {
+    let lane = LaneId::new(cx.me(), cx.random()).with_bulk(bulk);
+    primaries.keep_own(lane);
+    Author::new(lane)
+}
+
 impl Writes {
     pub fn new(cx: &mut Context, primaries: &mut Primaries) -> Self {
-        let authors =
-            [false, true].map(|bulk| Author::new(LaneId::new(cx.me(), cx.random()).with_bulk(bulk)));
-        authors.iter().for_each(|author| primaries.keep_own(author.lane));
         Self {
-            authors,
+            authors: [false, true].map(|bulk| begin_lane(cx, primaries, bulk)),
             borrowers: Default::default(),
             writers: BTreeMap::new(),
             full_since: None,
@@ -78,6 +81,29 @@ impl Writes {
 
     pub fn lanes(&self) -> [LaneId; 2] {
         self.authors.each_ref().map(|author| author.lane)
+    }
+
+    pub fn author(&self, which: usize) -> &Author {
+        &self.authors[which]
+    }
+
+    /// Acknowledges nothing more of one lane, and gives the next. The sessions that still wait send their writes again.
+    pub fn replace_lane(&mut self, cx: &mut Context, primaries: &mut Primaries, which: usize) -> LaneId {
+        let old = std::mem::replace(&mut self.authors[which], begin_lane(cx, primaries, which == 1));
+        self.borrowers[which] = Borrowers::default();
+        self.clearings.forget_beyond(old.lane, old.sealed());
+        self.uploads.note_own(old.lane, old.sealed());
+        let is_in_it = |it: &Writer| usize::from(it.bulk) == which && !it.is_dismissed;
+        for (&conn, writer) in self.writers.iter_mut().filter(|(_, writer)| is_in_it(writer)) {
+            if writer.is_settled() && !writer.log.mid_change {
+                writer.change_log(self.authors[which].new_log());
+            } else {
+                writer.is_dismissed = true;
+                writer.moving.clear();
+                cx.reply(conn, Reply::Leave);
+            }
+        }
+        self.authors[which].lane
     }
 
     /// Where the records of each lane end that `prepared_floor` does not allow; `None` until they are sealed.

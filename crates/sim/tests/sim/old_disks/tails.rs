@@ -1,4 +1,4 @@
-//! A node starts with batches that no other has.
+//! A node starts or returns with batches that no other has.
 
 use super::*;
 
@@ -67,44 +67,140 @@ fn an_unacknowledged_delete_spares_what_was_flushed_after_a_change_of_topology()
     });
 }
 
-/// The node goes on with the delete after the fault, which begins just before the job sends that. The job is killed.
-fn a_running_node_returns_with_a_delete(is_cut_off: bool, check: impl AsyncFn(&Sim) + Copy + 'static) {
-    unsettled_case(&[BRIEF, BRIEF], async move |sim| {
+/// `fault` has a job send the delete, and gives the network faults to heal. The job is killed.
+fn a_running_node_returns_with_a_delete(
+    nodes: u16,
+    fault: impl AsyncFn(&Sim, &Client) -> Vec<u64> + Copy + 'static,
+) {
+    case(&[Shape { nodes, ..BRIEF }, BRIEF], async move |sim| {
         publish(sim, node(0, 1), "log", "first").await;
-        let deleter = open(sim, HOME).await;
+        let (deleter, bystander) = (open(sim, HOME).await, open(sim, HOME).await);
         deleter.put("other", "acknowledged").await.unwrap();
-        let apart = sim.world().lose(move |from, to, _| is_cut_off && (from == HOME || to == HOME));
-        if !is_cut_off {
-            sim.world().set_paused(HOME, true);
-        }
-        assert!(sim.within(ms(100), deleter.write("log", Effect::Delete)).await.is_none());
+        bystander.write("kept", append("before")).await.unwrap();
+        let faults = fault(sim, &deleter).await;
         deleter.kill();
         sim.sleep(AGES).await;
         flush_an_append(sim).await;
-        sim.world().heal([apart]);
+        sim.world().heal(faults);
         sim.world().set_paused(HOME, false);
-        check(sim).await;
+        the_append_stays(sim).await;
+        bystander.write("kept", append(" and after")).await.unwrap();
+        bystander.flush(AGES).await.unwrap();
+        sees(sim, &open(sim, node(1, 0)).await, "kept", "before and after").await;
     });
+}
+
+async fn send_the_delete(sim: &Sim, deleter: &Client) {
+    assert!(sim.within(ms(100), deleter.write("log", Effect::Delete)).await.is_none());
 }
 
 #[test]
 fn a_delete_in_a_paused_nodes_socket_spares_what_was_flushed_since() {
-    a_running_node_returns_with_a_delete(false, the_append_stays);
+    a_running_node_returns_with_a_delete(3, async |sim, deleter| {
+        sim.world().set_paused(HOME, true);
+        send_the_delete(sim, deleter).await;
+        Vec::new()
+    });
 }
 
 #[test]
-#[should_panic(expected = "a flushed append is in no file")]
 fn a_cut_off_nodes_unacknowledged_delete_spares_what_was_flushed_since() {
-    a_running_node_returns_with_a_delete(true, the_append_stays);
+    a_running_node_returns_with_a_delete(3, async |sim, deleter| {
+        let apart = sim.world().lose(|from, to, _| from == HOME || to == HOME);
+        send_the_delete(sim, deleter).await;
+        vec![apart]
+    });
+}
+
+/// Above 24 nodes, rounds pass through a tree.
+#[test]
+fn a_cut_off_node_of_a_large_site_discards_its_unacknowledged_delete() {
+    unsettled_case(&[Shape::of(26)], async |sim| {
+        publish(sim, HOME, "log", "first").await;
+        let deleter = open(sim, HOME).await;
+        let others = Vec::from_iter(sim.world().nodes().into_iter().filter(|&it| it != HOME));
+        let apart = sim.world().cut(&[HOME], &others);
+        send_the_delete(sim, &deleter).await;
+        deleter.kill();
+        sim.sleep(ms(2500)).await;
+        sim.world().heal(apart);
+        sim.sleep(ms(2500)).await;
+        assert_eq!(read(sim, HOME, "log").await.as_deref(), Some("first"));
+    });
+}
+
+/// The connections stall, and deliver the copies when they heal.
+#[test]
+fn a_delete_on_its_way_to_a_partner_spares_what_was_flushed_since() {
+    for is_one_way in [false, true] {
+        a_running_node_returns_with_a_delete(5, async move |sim, deleter| {
+            let others = Vec::from_iter(sim.world().nodes().into_iter().filter(|&it| it != HOME));
+            let faults = match is_one_way {
+                true => vec![sim.world().cut_one_way(&[HOME], &others)],
+                false => sim.world().cut(&[HOME], &others).into(),
+            };
+            send_the_delete(sim, deleter).await;
+            faults
+        });
+    }
 }
 
 #[test]
-fn an_append_that_a_cut_off_nodes_delete_voids_is_listed_as_lost() {
-    a_running_node_returns_with_a_delete(true, async |sim| {
-        sim.sleep(AGES * 3).await;
-        for home in [HOME, node(1, 0)] {
-            crate::lost::lists_only(sim, home, "log", b" flushed").await;
+fn a_cut_off_nodes_delete_spares_what_was_flushed_after_restarts_and_a_change_of_topology() {
+    a_running_node_returns_with_a_delete(5, async |sim, deleter| {
+        let others = Vec::from_iter(sim.world().nodes().into_iter().filter(|&it| it != HOME));
+        let faults = sim.world().cut(&[HOME], &others);
+        send_the_delete(sim, deleter).await;
+        deleter.kill();
+        for other in 1..5 {
+            sim.sleep(AGES).await;
+            cut_power(sim, &[node(0, other)]);
         }
+        sim.reconfigure(|it| it.sites[0].nodes[4].machine = it.sites[0].nodes[3].machine.clone()).await;
+        faults.into()
+    });
+}
+
+#[test]
+fn a_delete_that_a_hung_node_had_stored_spares_what_was_flushed_since() {
+    a_running_node_returns_with_a_delete(3, async |sim, deleter| {
+        let unsent = sim.world().lose(|from, _, it| from == HOME && matches!(it, Message::Copy { .. }));
+        send_the_delete(sim, deleter).await;
+        sim.world().set_paused(HOME, true);
+        vec![unsent]
+    });
+}
+
+/// The node runs just long enough to send its challenge, so the answer lies in its socket.
+#[test]
+fn a_delete_at_a_node_that_hangs_twice_spares_what_was_flushed_since() {
+    a_running_node_returns_with_a_delete(3, async |sim, deleter| {
+        sim.world().set_paused(HOME, true);
+        deleter.stop_before_writing(ms(800));
+        let blink = async {
+            sim.sleep(ms(820)).await;
+            sim.world().set_paused(HOME, false);
+            sim.world().set_paused(HOME, true);
+        };
+        let delete = sim.within(ms(850), deleter.write("log", Effect::Delete));
+        assert!(futures::future::join(delete, blink).await.0.is_none());
+        Vec::new()
+    });
+}
+
+/// The partner has the delete, so it shows without waiting for that disk.
+#[test]
+fn a_delete_does_not_wait_for_its_nodes_hung_disk() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, node(0, 1), "log", "first").await;
+        let deleter = open(sim, HOME).await;
+        deleter.put("other", "acknowledged").await.unwrap();
+        sim.world().change(HOME, |it| it.sync = ms(60_000));
+        send_the_delete(sim, &deleter).await;
+        deleter.kill();
+        sim.sleep(ms(5000)).await;
+        assert_eq!(read(sim, node(0, 1), "log").await, None);
+        sim.world().relieve(HOME, |it| it.sync = ms(1));
     });
 }
 
