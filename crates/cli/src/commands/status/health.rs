@@ -265,6 +265,11 @@ fn warnings(status: &Status, topology: &Topology, without: &[String]) -> Vec<Pro
         ((short > 0).then(|| format!("{} short of copies", ByteSize(short))), WAIT),
         ((!status.index_complete).then(|| "the index is short of replicas".into()), WAIT),
         ((!status.missing.is_empty()).then(|| "no node in reach holds some of the data".into()), DECLARE),
+        (
+            (!status.gaps.is_empty())
+                .then(|| "writes that may be acknowledged lie behind a gap in their lane".into()),
+            DECLARE,
+        ),
         ((gone > 0).then(|| format!("{} of files are on no disk", ByteSize(gone))), DECLARE),
     ];
     warnings.into_iter().filter_map(|(what, remedy)| Some(Problem::new(what?, remedy))).collect()
@@ -329,6 +334,14 @@ mod tests {
                 .any(|it| it.what.contains("on no disk"))
         };
         assert!(warns(8) && !warns(9));
+    }
+
+    #[test]
+    fn a_last_copy_behind_a_gap_raises_a_warning() {
+        let gap = plait_model::status::Missing { lane: "lane".into(), from: 0, to: 9, unpublished: false };
+        let status = Status { gaps: vec![gap], ..healthy(3) };
+        let said = texts(warnings(&status, &on_machines(["a", "b", "c"]), &[]));
+        assert!(said.iter().any(|it| it.contains("behind a gap")), "{said:?}");
     }
 
     #[test]
