@@ -15,13 +15,18 @@
 //! One that takes a file from its path is given up wherever its bytes are, and even if the batch that may have cleared it is lost: it would uncover the writes that it missed,
 //! which some replicas have pruned and others have not. An acknowledged one waits until every holder has swept, since an
 //! earlier sweep may be about to free those writes.
+//!
+//! A retired site may have been lost before it shipped the batch that clears a record. That record counts as cleared if
+//! no floor had passed it by the retirement, or if the floor has gone beyond its place and kept it all the while.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use plait_model::ranges::LaneRanges;
-use plait_model::{Cut, LaneId, LogId, Offset, Position};
+use plait_model::{Cut, LaneId, LogId, Offset, Position, SiteId};
+use plait_protocol::wire::floor::Borrowed;
 use plait_protocol::wire::round::{Need, NeedKind, Offer, Presence};
 
 use super::checks::{Checks, Moment, Wanted};
@@ -40,6 +45,8 @@ pub struct Late {
     given_up: BTreeSet<Position>,
     /// The bytes that they name and no holder at any site has, for each log.
     pub hopeless: BTreeMap<(LaneId, LogId), LaneRanges>,
+    /// For each site, a prepared floor that covers all to which it has consented. It stands still once that is retired.
+    consented: BTreeMap<SiteId, Arc<Cut>>,
 }
 
 impl Late {
@@ -54,6 +61,11 @@ impl Late {
         had_shown: impl Fn(Position) -> bool,
     ) {
         let (before, mut copies) = (std::mem::take(&mut self.seen), BTreeMap::new());
+        for site in &cx.topology().sites {
+            if !site.retired || !self.consented.contains_key(&site.id) {
+                self.consented.insert(site.id, cx.floor().pledge.prepared_floor.clone());
+            }
+        }
         let given_up = std::mem::take(&mut self.given_up);
         (self.waiting, self.hopeless) = Default::default();
         let (whole, is_up) = (OnceCell::new(), |node| roster.presence(node) == Presence::Up);
@@ -67,6 +79,7 @@ impl Late {
             let may_be_uncleared = borrowed.is_uncleared || borrowed.is_undecided;
             let is_overtaken = borrowed.departs.is_some()
                 && may_be_uncleared
+                && !self.was_timely_when_lost(cx, position, borrowed)
                 && promised.into_iter().chain([floor]).any(|floor| borrowed.is_passed_by(floor));
             let may_be_freed = sites.is_prepared_floor_unknown(cx) && {
                 // With no older site left, this state never ends. A node that is merely down must not hold logs back then.
@@ -146,6 +159,16 @@ impl Late {
                 checks.await_sweeps(cx.now(), since.max(checks.doubted));
             }
         }
+    }
+
+    /// Whether its site is retired, may have cleared it, and had not made it too late.
+    fn was_timely_when_lost(&self, cx: &Context, position: Position, borrowed: &Borrowed) -> bool {
+        let (site, retained) = (position.lane.author().site, &cx.floor().pledge.retained);
+        let was_kept =
+            position.end <= retained.floor.upto(position.lane) && retained.horizon.contains(position);
+        cx.topology().is_retired(site)
+            && borrowed.may_clear_at.is_some()
+            && (was_kept || self.consented.get(&site).is_some_and(|floor| !borrowed.is_passed_by(floor)))
     }
 
     /// Those that wait, and may yet be taken without an operator.
