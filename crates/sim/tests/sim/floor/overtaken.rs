@@ -198,11 +198,50 @@ fn a_lost_sites_rename_shows(is_its_cut_heard: bool) {
         publish(sim, survivor, "later", "data").await;
         sim.sleep(AGES).await;
         sim.world().heal([apart]);
-        if is_its_cut_heard {
-            sees(sim, &open(sim, survivor).await, "g", "bytes").await;
-            return sim.settle().await;
-        }
-        sim.sleep(AGES * 3).await;
+        sees(sim, &open(sim, survivor).await, "g", "bytes").await;
+        sim.settle().await;
+    });
+}
+
+/// No batch follows it in its lane. While a view holds the floor below it, no disk says that it was given up.
+#[test]
+fn a_dropped_rename_at_the_end_of_its_lane_stays_dropped_when_its_site_is_retired() {
+    for (is_forgotten, restarts) in [(false, true), (true, false), (true, true)] {
+        case(&[BRIEF, BRIEF, BRIEF], async move |sim| {
+            publish(sim, node(0, 1), "f", "").await;
+            overtake_a_rename(sim, true, async || ()).await;
+            let reader = open(sim, node(1, 0)).await;
+            let view = Some(reader.session.view().await.unwrap()).filter(|_| is_forgotten);
+            sim.heal_everything();
+            keep_tails(sim);
+            sim.sleep(AGES).await;
+            assert_eq!(sim.status_of(SiteId(1)).await.unwrap().dropped.len(), 1);
+            sim.world().destroy_site(SiteId(0));
+            sim.retire(SiteId(0)).await;
+            if restarts {
+                crate::restarts::restart_site(sim, SiteId(2));
+            }
+            sim.sleep(AGES).await;
+            drop(view);
+            survivors_list_no_files(sim).await;
+        });
+    }
+}
+
+#[test]
+fn a_dropped_rename_is_listed_until_it_is_dismissed() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async move |sim| {
+        let survivor = node(1, 0);
+        publish(sim, node(0, 1), "f", "bytes").await;
+        strand_a_rename(sim, true).await;
+        publish(sim, survivor, "later", "data").await;
+        sim.sleep(AGES * 2).await;
+        sim.heal_everything();
+        keep_tails(sim);
+        sim.sleep(AGES).await;
+        sim.world().destroy_site(SiteId(0));
+        sim.retire(SiteId(0)).await;
+        sim.sleep(AGES).await;
         for home in [survivor, node(2, 0)] {
             assert_eq!(read(sim, home, "f").await.as_deref(), Some("bytes"));
             assert!(crate::lost::lists_only(sim, home, "g", b"bytes").await.why.starts_with("dropped"));
@@ -223,6 +262,6 @@ fn a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it() {
 }
 
 #[test]
-fn a_lost_sites_rename_is_listed_though_no_survivor_knows_that_it_was_published() {
+fn a_lost_sites_rename_shows_though_no_survivor_knows_that_it_was_published() {
     a_lost_sites_rename_shows(false);
 }
