@@ -53,4 +53,13 @@ impl<W> Session<W> {
             self.end(Error::Ended(reason.into()));
         }
     }
+
+    /// A file that a declaration restores can be read before any cut has the declaration's time. A write with an earlier
+    /// stamp would undo it. `clock` is the site's.
+    pub(super) fn observe_declarations(&mut self, lost: &[Lost], clock: plait_model::Time) {
+        /// A time that is further ahead is a typing error, and no node would take a write after it.
+        const YEAR: plait_model::Time = 365 * 86_400_000_000_000;
+        let times = lost.iter().map(|lost| lost.time).filter(|&time| time < clock.saturating_add(YEAR));
+        times.for_each(|time| self.past.observe(time));
+    }
 }

@@ -313,7 +313,10 @@ impl<W> Session<W> {
             Reply::Done { id, result } => self.answered(now, id, result),
             Reply::Joined(nodes) => self.events.push_back(Event::Nodes { nodes, nearer: false }),
             Reply::Allowance(allowance) => self.past.allow(allowance),
-            Reply::Lost(lost) => self.hear_of_losses(&lost),
+            Reply::Lost(lost) => {
+                self.observe_declarations(&lost, self.clock.0);
+                self.hear_of_losses(&lost)
+            }
             Reply::Pong => {}
             Reply::Challenge => self.requests.push_back(Request::Present),
             Reply::Busy => self.patience.progress(now),
@@ -337,6 +340,7 @@ impl<W> Session<W> {
         self.heard_clock(welcome.clock, self.greeted, now);
         self.locks.is_beside_home = welcome.is_beside && self.outbox.is_empty();
         self.past.observe(welcome.time);
+        self.observe_declarations(&welcome.lost, welcome.clock);
         if !welcome.is_guess {
             self.heard_time(self.greeted);
         }
