@@ -3,6 +3,7 @@
 mod copy;
 mod misplaced;
 mod reasons;
+mod salvage;
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -126,7 +126,7 @@ impl Session {
     }
 
     /// Unless `only_shown`, it has all that [were written](Self::was_written).
-    pub(crate) async fn containers_in_its_zone(&self, only_shown: bool) -> Result<BTreeSet<Container>> {
+    pub async fn containers_in_its_zone(&self, only_shown: bool) -> Result<BTreeSet<Container>> {
         match self.latest().ask(Read::Containers { only_shown }).await? {
             Value::Containers(all) => Ok(all.into_iter().collect()),
             _ => Err(unexpected()),

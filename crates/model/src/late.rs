@@ -70,11 +70,16 @@ impl Writes {
     /// anywhere else it could bring back a directory that has gone, and so hide what has that name now.
     pub fn path(self, container: &[u8], old: &[u8], time: Time) -> Path {
         let ending = format!("{}{time:016x}-{:016x}", self.label(), path::hash(container, old));
-        let cut = old.len().saturating_sub(NAME - ending.len());
-        let kept = &old[str::from_utf8(old).map_or(cut, |old| old.ceil_char_boundary(cut))..];
-        let name = kept.iter().map(|&byte| if byte == b'/' { b'%' } else { byte });
-        Path::file(name.chain(ending.bytes()).collect::<Vec<_>>()).expect("it fits")
+        at_top(old, &ending)
     }
+}
+
+/// A name at the container's top that has as much of the path `old` as fits before `ending`.
+pub(crate) fn at_top(old: &[u8], ending: &str) -> Path {
+    let cut = old.len().saturating_sub(NAME - ending.len());
+    let kept = &old[str::from_utf8(old).map_or(cut, |old| old.ceil_char_boundary(cut))..];
+    let name = kept.iter().map(|&byte| if byte == b'/' { b'%' } else { byte });
+    Path::file(name.chain(ending.bytes()).collect::<Vec<_>>()).expect("it fits")
 }
 
 /// The hash that ends the path of a late file.

@@ -1,5 +1,6 @@
 //! Writes that are stored and do not show, as `plait lost` lists them.
 
+pub mod salvaged;
 pub mod vacant;
 
 use std::fmt;
@@ -209,6 +210,8 @@ pub enum LostQuery {
     Bytes { record: Path, group: Group, offset: u64, len: u64, gaps: Gaps, pieces: Pieces },
     /// Who opened each of up to [`Self::LOGS`] logs of the container.
     Authors(Vec<(LaneId, LogId)>),
+    /// The pieces from `offset` on of a put with lost bytes, for a write to name. There are none if only history keeps them.
+    Layout { record: Path, group: Group, offset: u64 },
 }
 
 impl LostQuery {

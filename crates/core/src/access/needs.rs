@@ -111,6 +111,7 @@ pub fn gives_layout(call: &Call) -> bool {
         Read::Layout(_)
             | Read::PlainLayout { .. }
             | Read::MoreLayout { .. }
+            | Read::Lost(plait_model::lost::LostQuery::Layout { .. })
             | Read::List { detail: Detail::Layout, .. }
     )
 }

@@ -76,6 +76,14 @@ pub fn answer(
             note(record, group)?;
             Found::File { file, hinted: false }
         }
+        &LostQuery::Layout { ref record, group, offset } => {
+            let name = key::name(container, record.as_bytes());
+            let writes = void::groups(now, &name)?.remove(&group);
+            let writes = writes.filter(|writes| writes.0.iter().all(|write| write.is_live));
+            let file = writes.map(|writes| writes.file(now, &name, offset..u64::MAX)).transpose()?;
+            note(record, group)?;
+            Found::File { file, hinted: false }
+        }
         LostQuery::Authors(logs) => {
             let users = logs.iter().take(LostQuery::LOGS).map(|&log| authors::of(now.table, container, log));
             Found::Authors(users.collect::<Result<_>>()?)

@@ -15,7 +15,7 @@ use plait_model::{LaneId, Ranges, Topology};
 
 use super::cluster::Cluster;
 use super::last_views::Unnamed;
-use super::{Confirm, Place, last_views, proof};
+use super::{Confirm, Place, last_views, proof, salvage};
 use crate::commands::status::held_back;
 use crate::show;
 
@@ -64,10 +64,11 @@ impl DeclareLost {
         }
         describe_silence(&statuses)?;
         let vanishing = self.listed(&statuses, |gap| self.let_in || !gap.unpublished);
-        let (lost, unnamed) = match vanishing.is_empty() {
+        let (lost, unnamed): (Vec<Lost>, _) = match vanishing.is_empty() {
             true => Default::default(),
             false => self.prove(&mut cluster, zone, &statuses, &vanishing).await?,
         };
+        let was_shown = lost.iter().any(|it| it.time != Lost::NEVER_SHOWN);
         let ends = vanishing != listed;
         let (all_lost, ended) = losses_of(&mut topology, zone);
         all_lost.extend(lost.iter().cloned());
@@ -83,6 +84,13 @@ impl DeclareLost {
             show::line(format_args!("declared {} of lane {lane} lost", proof::size(&lost)))?;
         }
         unnamed.name(&cluster.zone(zone).await).await?;
+        // A file may lack bytes of several lanes.
+        let is_settled = |gap: &Missing| {
+            gap.unpublished || (gap.lane == lane.to_string() && listed.covers(&(gap.from..gap.to)))
+        };
+        if was_shown && statuses.iter().flat_map(|status| &status.missing).all(is_settled) {
+            salvage::run(&cluster.zone(zone).await).await;
+        }
         if ends { self.describe_end(&statuses) } else { Ok(()) }
     }
 

@@ -14,6 +14,7 @@ mod nodes;
 mod place;
 mod proof;
 pub mod room;
+mod salvage;
 mod sites;
 mod wan;
 mod zone;

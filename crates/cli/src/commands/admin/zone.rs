@@ -52,6 +52,12 @@ impl Zone {
         Ok(Session::connect_with(&operator_config(&self.dir, site)?, container, options).await?)
     }
 
+    /// Those of the zone that `site` shows.
+    pub async fn containers(&self, site: &Site) -> Result<Vec<String>> {
+        let all = self.sessions[&site.id].containers_in_its_zone(true).await?;
+        Ok(all.iter().map(ToString::to_string).filter(|it| self.cluster.zone_of(it) == self.id).collect())
+    }
+
     /// A site's old copies, from the main zone. Only a session at that site reaches them.
     pub async fn old_copies(&self, departure @ Departure { zone: id, id: here }: Departure) -> Zone {
         let (dir, cluster, topology) =

@@ -286,7 +286,7 @@ impl Reading {
                 )]
             }
             Read::EntryTimes(dirs) => self.everyone(Query::EntryTimes(dirs.clone())).collect(),
-            Read::Lost(query @ LostQuery::Bytes { record, .. }) => {
+            Read::Lost(query @ (LostQuery::Bytes { record, .. } | LostQuery::Layout { record, .. })) => {
                 vec![self.owner(record, Query::Lost(query.clone()))]
             }
             Read::Lost(query) => self.everyone(Query::Lost(query.clone())).collect(),
@@ -348,7 +348,10 @@ impl Reading {
         let found = self.found.drain(..);
         let value = match &self.read {
             Read::View | Read::Nothing | Read::Snapshots { .. } => Value::Nothing,
-            Read::Layout(_) | Read::MoreLayout { .. } | Read::Pieces { .. } => {
+            Read::Layout(_)
+            | Read::MoreLayout { .. }
+            | Read::Pieces { .. }
+            | Read::Lost(LostQuery::Layout { .. }) => {
                 Value::Layout(found.into_iter().next().and_then(file_of).map(Box::new))
             }
             Read::PlainLayout { .. } => Value::Layout(plain_layout(found.collect()).map(Box::new)),

@@ -34,6 +34,7 @@ pub struct Writer {
     /// What its earlier nodes had shown it, until its first write.
     pub shown: Deps,
     pub bulk: bool,
+    pub is_admin: bool,
     /// Its last write was small.
     writes_small: bool,
     allowance: f64,
@@ -59,11 +60,12 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(log: Log) -> Self {
+    pub fn new(log: Log, is_admin: bool) -> Self {
         Self {
             log,
             shown: Deps::default(),
             bulk: false,
+            is_admin,
             writes_small: true,
             allowance: BURST,
             metered: Now::ZERO,

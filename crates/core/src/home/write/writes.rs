@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::access::Shown;
+use plait_model::lost::salvaged;
 use plait_model::retained::Claim;
 use plait_model::{Change, Container, Cut, Deps, LaneId, NodeId, Offset, Piece, SessionId, Time};
 use plait_protocol::wire::client::{Edit, Op, Reply};
@@ -159,7 +160,10 @@ impl Writes {
         self.writers.entry(conn).or_insert_with(|| {
             let (id, bearer) = (self.authors[0].new_log(), Arc::new(principal.bearer()));
             let is_limited = principal.credential.terms.grants.is_some();
-            Writer::new(Log { is_limited, ..Log::new(conn, id, session, container.clone(), bearer) })
+            Writer::new(
+                Log { is_limited, ..Log::new(conn, id, session, container.clone(), bearer) },
+                principal.admin,
+            )
         });
     }
 
@@ -231,7 +235,7 @@ impl Writes {
         let cleared = clearings::truncations_in(&writer.log, &op);
         let put_at = op.as_short_put().map(|_| op.time);
         writer.puts.fill(&mut op)?;
-        check_room(cx, self.full_since, &writer.log, &op)?;
+        check_room(cx, self.full_since, writer, &op)?;
         writer.delete_budget.admit(cx, &op, writer.log.mid_change)?;
         let block = append(cx, is_fresh, author, borrowers, &mut writer.log, op)?;
         writer.appended = seq;
@@ -339,14 +343,18 @@ fn bear_witness(cx: &mut Context, author: &mut Author, of: &Log, time: Time, sho
     _ = author.append(cx, &mut log, op, &claims);
 }
 
-fn check_room(cx: &Context, full_since: Option<Now>, log: &Log, op: &Op) -> Result<(), Refusal> {
+fn check_room(cx: &Context, full_since: Option<Now>, writer: &Writer, op: &Op) -> Result<(), Refusal> {
     // Deleting or emptying a file makes room, and the rest of a change that has begun cannot be left out.
     let removes = |Edit { change, .. }: &Edit| {
         matches!(change, Change::Delete | Change::MovedAway(_) | Change::Dismiss(_))
             || change.truncates_to_zero()
     };
     let adds = (op.source.is_some() && (op.snapshot || op.more)) || !op.edits.iter().all(removes);
-    let needs_room = op.payload.is_some() || (adds && !log.mid_change && !op.only_keeps_dir());
+    // It is a full site that lacks the bytes of a lost one.
+    let salvages = writer.is_admin
+        && matches!(&op.edits[..], [edit] if op.source.is_some() && salvaged::is_path(&edit.path));
+    let needs_room =
+        op.payload.is_some() || (adds && !salvages && !writer.log.mid_change && !op.only_keeps_dir());
     // A node that seems silent may have room, and be heard again in a moment.
     let has_lasted = full_since.is_some_and(|since| cx.now() > since + cx.pace().suspicion * 3);
     let site_is_full =

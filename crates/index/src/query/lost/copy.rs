@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use plait_model::codec::Damaged;
 use plait_model::lost::{Form, Group, Hidden};
+use plait_model::origin::{self, Identity};
 use plait_model::query::{File, Stat};
 use plait_model::{Block, Change, Kind, Moved, OrderKey, Path, Position, Ranges};
 
@@ -33,6 +34,10 @@ pub struct Write {
     pub has_data: bool,
     /// Some that the copy should have are not.
     pub has_lost_data: bool,
+    /// The view keeps those that are, and not only history.
+    pub is_live: bool,
+    /// The file that it brings, if it is the put of a rename.
+    origin: Option<Identity>,
 }
 
 impl Write {
@@ -74,6 +79,11 @@ impl Write {
             gaps,
             has_data,
             has_lost_data,
+            is_live: false,
+            origin: match &record.change {
+                Change::Put { attrs, .. } => origin::take(&mut attrs.meta.clone()),
+                _ => None,
+            },
         }))
     }
 
@@ -179,7 +189,8 @@ impl Writes {
         }
         let mut pieces = Vec::new();
         window.finish(&mut pieces);
-        let stat = Stat { kind: Kind::File, size, ..Stat::implicit_dir(key::checked_path(name)?) };
+        let mut stat = Stat { kind: Kind::File, size, ..Stat::implicit_dir(key::checked_path(name)?) };
+        stat.lineage.origin = self.0.last().and_then(|write| write.origin);
         Ok(File { stat, pieces, moved: Moved::default(), vouchers: Vec::new() })
     }
 }

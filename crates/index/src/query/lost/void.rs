@@ -52,7 +52,12 @@ pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
                 let counts = |bytes, block| {
                     is_archived || left.covers(&bytes) || judge.shows(&record.change, bytes, block)
                 };
-                if let Some(write) = Write::of(now.table, name, (&record, position), absent, counts)? {
+                if let Some(mut write) = Write::of(now.table, name, (&record, position), absent, counts)? {
+                    write.is_live = is_missed;
+                    record.blocks(now.table, name, |bytes, block| {
+                        write.is_live &=
+                            !counts(bytes.clone(), block) || judge.shows(&record.change, bytes, block)
+                    })?;
                     survivors.add(group_of(&record), write);
                 }
             }

@@ -35,7 +35,12 @@ impl Reading {
         use Read::*;
         let is_for_the_present = matches!(
             self.read,
-            Layout(_) | PlainLayout { .. } | MoreLayout { .. } | Changes { .. } | Growth { .. }
+            Layout(_)
+                | PlainLayout { .. }
+                | MoreLayout { .. }
+                | Lost(plait_model::lost::LostQuery::Layout { .. })
+                | Changes { .. }
+                | Growth { .. }
         ) || matches!(self.read, List { detail, .. } if detail != Detail::Stat);
         match self.is_of_the_past() && (is_for_the_present || self.early.is_some()) {
             true => Err(Error::Invalid("a session at an earlier time only reads and lists files".into())),
