@@ -94,7 +94,7 @@ Three of the same 120,000 seeds had an acknowledged write that never showed, tho
   one that a crash leaves, so the status said "caught up". Listing every gap would call an operator after one power loss, because a partner can miss a
   message and take the next. So a gap is listed if a keeper has sealed what follows, or two machines have it. One copy behind a gap, whose
   author has restarted, still looks like a crash, and no word in the batch could prove that it was never acknowledged. So it cannot be freed either, as
-  four seeds of the room check showed. Its gap is listed apart, without an alarm, and the operator can declare it lost.
+  four seeds of the room check showed. Its gap is listed apart, with a warning, and the operator can declare it lost.
 - **Behind a commit whose staged data was freed (G+4020, G+11487).** A destroyed site's commit waited in a keeper's paced backlog, and a survey counts only
   disks. A backlog that nobody can send again now goes to disk at once.
 - **Nothing could release such a log.** Taking the record whenever its log goes on would let an unacknowledged rename destroy its target, since sessions

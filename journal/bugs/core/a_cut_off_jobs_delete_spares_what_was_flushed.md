@@ -12,6 +12,8 @@ With packets dropped between two network namespaces, it showed in 3 of 3 runs, a
 **Cause.** A write keeps the time that its session gave it. A node [challenges](k06_a_hung_nodes_delete_spares_what_was_flushed.md) a client only after a standstill of its own, however long the write was on its way.
 A socket that its process has closed goes on sending what it has.
 
-**Fix.** Open. Not tried. A node could also challenge a write whose time is old. A client's `SO_LINGER` of 0 would end the kernel's repeats, but not a relay's. `plait lost` has the bytes.
+**Fix.** A node also [challenges](../../stale-writes.md) a write with an old stamp that follows a silence. The stamp alone would not do, since a bulk writer's are old too. A client's `SO_LINGER` of 0 would end the kernel's repeats, but not a relay's.
+
+**Cost.** One round trip for such a write.
 
 **Test.** `tests/faults/core/a_cut_off_jobs_delete_spares_what_was_flushed.py`.

@@ -12,6 +12,8 @@ It also showed (1 run) when the others had run for 2 s and waited for another si
 
 **Cause.** By reading: `tails::answer` gives `Offset::MAX` until its node has caught up, although that has stored its account of the term. The starting node takes this answer as final, and keeps its batch.
 
-**Fix.** Open. Not tried. Start a crashed node last, once `plait health` passes.
+**Fix.** A partner gives its stored account at once. It must have caught up only if the asker's disk is a copy, whose terms may lack later ones.
+
+**Cost.** None. The batch still stays if the partner starts over 1.5 s later.
 
 **Test.** `tests/faults/core/k06_a_crashed_nodes_delete_spares_what_was_flushed_after_a_sites_restart.py`.

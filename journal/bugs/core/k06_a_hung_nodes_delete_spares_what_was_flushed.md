@@ -11,6 +11,6 @@ Closing those connections would have done too, but would move every idle session
 
 **Cost.** One round trip to the node for each session's first write after a standstill. A session that has sent over 4 MiB by then moves to another node.
 
-**What is left.** [A write that the node had already taken](../stalls/a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since.md).
+[Other rules](../../stale-writes.md) cover a write that the node had already taken.
 
 **Test.** The case of this name, and `a_delete_in_a_paused_nodes_socket_spares_what_was_flushed_since` in the simulator.

@@ -11,8 +11,8 @@ declared lost. No path showed the flushed part. If the new name was free, that p
 The flushed version is there, also if the rename's own record is lost, or the file was copied and then deleted. For that, a need and the status name a held-back log's container,
 which changes the wire. The snapshot keeps the whole container's data until someone deletes it. If it cannot be taken, as at a full site, the command takes `--force`.
 
-**Still open** where the survivors show the new file before the declaration: at a full site, which has published the records without their bytes, and if the new file's writer had
-not seen the rename. Nor is there a snapshot for a log whose container no site has read yet, or beyond the 1,000 containers that a status lists.
+**A [salvaged file](a_rotated_log_shows_what_was_flushed_at_a_full_site.md) has the flushed part** where the survivors show the new file before the declaration: at a full site, which has published the records without their bytes, and if the new file's writer had
+not seen the rename. There is no snapshot for a log whose container no site has read yet, or beyond the 1,000 containers that a status lists.
 
 Three files want two paths: the flushed log, the flushed file that it was renamed over, and the new log. Five other designs failed on paper:
 

@@ -18,14 +18,12 @@ The [notes on absent nodes](../../restarts-beside-a-dead-node.md) would not do a
 **Cost.** The first write that a lane seals with a partner waits for one more local sync, and so does the first after any node of the site has restarted. A start with unsealed batches takes a round trip and a sync more,
 or 1.5 s if a partner is silent. Each data directory has two more slots of 256 KiB.
 
-**What is left.** In these cases the delete still shows, the appends are void, and [`plait lost`](../../lost-writes.md) gives them.
+**What is left.** In this case the delete still shows, the appends are void, and [`plait lost`](../../lost-writes.md) gives them.
 
-- The node had taken the delete, and was then cut off or hung without restarting, and the job never sent it elsewhere. The node seals it when it is back. Not tried: its partner would have to refuse a
-  stale copy, and the running author to give its lane up for a new one.
 - The partner stopped within about a second of the author, or is silent or removed when that returns. A partner that has lost its last second looks the same.
 
 **Rejected.** Keeping such appends in a [late file](../../late-files.md) is unsafe, since they may have been freed before the delete comes. Clearing every put and delete, as is done for
 [renames](../renames/a_hung_machines_rename_brings_back_no_freed_write.md), would double their syncs.
 
 **Test.** `k06_a_crashed_nodes_delete_spares_what_was_flushed_at_25_nodes`, and `old_disks::tails` in the simulator, with 30 nodes, restarts of all other nodes and a changed topology.
-What is left has `a_cut_off_nodes_unacknowledged_delete_spares_what_was_flushed_since`, which is expected to fail.
+A node that does not restart [gives its lane up](../../stale-writes.md).

@@ -1,4 +1,3 @@
-# xfail sometimes
 """A job's machine loses its network just as the job deletes a log, and the job is killed. All nodes run, and reach each other. Another
 job appends to the log through an open file, and flushes. That line must not be void when the network is back, and TCP delivers what
 the dead job had sent. With `control`, no delete is sent."""

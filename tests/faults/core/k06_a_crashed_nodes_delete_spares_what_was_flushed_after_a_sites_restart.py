@@ -1,4 +1,3 @@
-# xfail sometimes
 # needs root
 """A node stores the delete of a log, and is killed before it has sent a copy. Another job appends to the log through an open file, and
 flushes. Later the rest of the site is stopped, and all its nodes start together. The line must not be void. With `control`, no

@@ -1,4 +1,3 @@
-# xfail sometimes
 """Jobs at Arden have seen a large file that a slow link has yet to carry, and rename flushed files. Arden is lost
 meanwhile. The operator retires it and ends its lanes. A window later she lets in the hidden logs. Each acknowledged rename
 that has reached Brisk must then show, and none may be listed as dropped. One that never arrived is simply absent.

@@ -67,6 +67,12 @@ fn an_unacknowledged_delete_spares_what_was_flushed_after_a_change_of_topology()
     });
 }
 
+#[test]
+#[should_panic(expected = "a flushed append is in no file")]
+fn a_crashed_nodes_delete_spares_what_was_flushed_beside_a_silent_partner() {
+    a_crashed_node_returns_with_a_delete(3, async |sim| crate::faults::keep_tails(sim));
+}
+
 /// `fault` has a job send the delete, and gives the network faults to heal. The job is killed.
 fn a_running_node_returns_with_a_delete(
     nodes: u16,

@@ -1,0 +1,13 @@
+# A last copy behind a gap raised no alarm
+
+**Found by** a review of the known issues.
+
+**How it showed.** An acknowledged write whose one copy lay behind a gap did not show, and `plait health` called the site healthy.
+
+**Cause.** The disks [look as after a crash](../../late-records.md#acknowledged-writes-behind-a-loss), so only the status listed the gap.
+
+**Fix.** `plait health` and `plait status` warn of it, and name `declare-lost`.
+
+**Cost.** A crash that tears a lane's last batches raises the warning too, until the gap is declared lost.
+
+**Test.** `a_last_copy_behind_a_gap_raises_a_warning`, among those of `plait health`.
