@@ -212,8 +212,8 @@ fn a_write_that_was_on_its_way_when_its_holder_and_node_fell_silent_does_not_sho
                 lock(&rival, "lock").await;
                 text(&rival, "f").await
             };
-            // A node that starts discards what was never sealed.
-            let expected = is_kept.then_some("halfway");
+            // A node discards what it never sealed. One that starts needs a proof for that.
+            let expected = (restarts && is_kept).then_some("halfway");
             assert_eq!(futures::join!(heal, take_over).1.as_deref(), expected);
             assert_eq!(read(sim, node(0, 0), "f").await.as_deref(), expected);
         });
