@@ -307,7 +307,7 @@ fn a_read_that_an_old_fast_path_began_below_the_floor_takes_a_newer_view() {
 }
 
 /// The node wakes with a rename whose bytes have been freed, or has died with the only copy. If the rename is still in its
-/// socket, it never stores it.
+/// socket, it never stores it. One that wakes discards it.
 #[test]
 fn a_late_rename_that_its_node_did_not_acknowledge_needs_no_operator() {
     for (is_stored, dies) in [(false, false), (true, false), (true, true)] {
@@ -337,7 +337,7 @@ fn a_late_rename_that_its_node_did_not_acknowledge_needs_no_operator() {
                 let other = open(sim, node(0, 2)).await;
                 assert_eq!(
                     published(sim, home).await.cut.lanes.values().any(|lane| !lane.held.is_empty()),
-                    is_stored
+                    is_stored && dies
                 );
                 for site in [SiteId(0), SiteId(1)] {
                     let status = sim.status_of(site).await.unwrap();
