@@ -8,6 +8,6 @@
 
 **Fix.** `plait health` and `plait status` warn of it, and name `declare-lost`.
 
-**Cost.** A crash that tears a lane's last batches raises the warning too, until the gap is declared lost.
+**Cost.** A crash that tears a lane's last batches raises the warning too, until the gap is declared lost. So `--strict` prints it and passes: `a_torn_unacknowledged_write_needs_no_operator` requires that.
 
 **Test.** `a_last_copy_behind_a_gap_raises_a_warning`, among those of `plait health`.
