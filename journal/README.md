@@ -23,6 +23,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [A restart beside a dead node](restarts-beside-a-dead-node.md)
 - [A site that cannot know its past waits](waiting-after-a-restart.md)
 - [A site that is behind adopts another's cut](adopting-cuts.md)
+- [A write must not take effect long after its job has gone](stale-writes.md)
 - [Access: one guard, rights in certificates, and a policy that joins](access.md)
 - [An hour of restarts beside a dead node](an-hour-of-restarts.md)
 - [An open file is one incarnation of its path](open-files.md)

@@ -9,17 +9,17 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | --- | --- | --- |
 | K1, K4 | Simulated flushes were lost, and a copy was freed too early | Errors of the oracle |
 | K2, K3, K5 | Simulated writes neither show nor are listed | Some fixed, some the oracle's; [the rest is open](open-findings.md) |
-| K6, K156 | An unacknowledged delete voids flushed appends | Fixed after a crash, and for a write in a paused node's socket. Not tried for one that a running node had taken |
+| K6, K156 | An unacknowledged delete voids flushed appends | Fixed for one fault; [some pairs of faults are left](stale-writes.md#what-is-left) |
 | K7, K132 | SQLite at two sites | Open; a fix is left to try ([how](no-fix.md#sqlite-at-two-sites)) |
 | K8 | LMDB or WAL in two mounts | Fixed within a site, by a refusal |
 | K9 | An unseen `RWF_APPEND` | Open; a fix is left to try ([how](no-fix.md#an-unseen-rwf_append)) |
 | K10, K11, K13 to K15, K136 | Half a Python file is saved | Open; earlier guesses lost files |
 | K12 | The same after `sys.exit(1)` | Fixed, but not for a bare `SystemExit` |
-| K16, K157 | A rotated log's flushed part is at no path | Not tried |
+| K16, K157 | A rotated log's flushed part is at no path | Fixed, by a file under a new name |
 | K17, K162 | `--let-in` shows writes without causes | Not tried |
 | K18 | A restored rename makes a late file without bytes | Not tried |
 | K19, K163 | `vouch` lets an old disk destroy a flushed file | Fixed, except for a false vouch for snapshots of volumes, at a full site or beside absent nodes |
-| K20, K158 | A lost site's rename is dropped | Not tried again |
+| K20, K158 | A lost site's rename is dropped | Fixed; [two narrow gaps](bugs/operator/a_lost_sites_acknowledged_rename_is_not_dropped.md) are left, by reading |
 | K21, K61, K62 | A rolled-back disk beside a dead node hides a write | Open; a fix is left to try ([how](no-fix.md#a-flush-beside-a-rolled-back-node)) |
 | K22, K35, K36, K65, K164 | Data of 0.9.0 or earlier reads differently, or stays listed as missing | Not tried |
 | K23 | A failed large file's copy has zeros | Fixed, as far as `TMPDIR` has room |
@@ -27,10 +27,10 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K25 | `rmdir` deletes a file | Fixed |
 | K26, K129, K130, K165 | `restore`, a rename or a condition replaces an unseen write | Fixed for writes that claim or had returned. Beside simultaneous plain writes and other sites: Open; a fix is left to try ([how](no-fix.md#conditions-and-unseen-writes)). Two sites' `O_EXCL` has no fix |
 | K27 | Two `set_attrs` pass the limit | Fixed within a site |
-| K28, K134, K146 | Another site's rename or delete misses a change | Not tried |
+| K28, K134, K146 | Another site's rename or delete misses a change | Open; [designs on paper](bugs/renames/a_renamed_file_has_another_sites_unseen_append.md) for a rename. K134 was not tried |
 | K29 | An earlier `O_TRUNC` erases a slow mount's append | Fixed. With `--no-close-to-open` or silent voters, only narrowed |
-| K30, K31 | Gaps around `declare-lost` and in `plait lost` | Not tried |
-| K32 | A last copy behind a gap raises no alarm | Not tried |
+| K30, K31 | Gaps around `declare-lost` and in `plait lost` | K30 is fixed. K31 was not tried |
+| K32 | A last copy behind a gap raises no alarm | `health` warns, but does not fail |
 | K33, K160 | A write stays hidden if its order with a revocation is unknown | [Shown to have no fix](no-fix.md#hidden-writes) |
 | K33, K159, K161 | A write stays hidden after a change of cutter, or the loss of its cause | Open; a fix is left to try ([how](no-fix.md#hidden-writes)) |
 | K34 | A killed program's unconfirmed bytes vanish | Not tried |
@@ -93,4 +93,3 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 - Two wiped sites beside a dead third serve as empty after 3 s, if the topology has never changed.
 - A time with nanoseconds passes for a stamp, so it can give a stale state after another site's clocks ran ahead.
 - The status can lack a conflict for the retention window after a restart, and the console shows a stopped site as healthy for about 10 s.
-- A node that stands still twice in a row serves a held write without a second challenge.
