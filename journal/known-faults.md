@@ -83,7 +83,6 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 
 | Patch | State |
 | --- | --- |
-| [False conflicts of resent writes](unfinished/resent-conflicts.patch) | It has a test in the index. No range of seeds has run with it. |
 
 ## Found since by reading, with no test
 
@@ -91,5 +90,4 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 - fsspec's `get` over a local file writes in place, and its `copy` of a tree reads several cuts.
 - A mount misses another site's rename of a file that it has itself replaced or removed. Behind `/dev/fd/N`, `SEEK_END` can give the end from before another mount's truncation.
 - Two wiped sites beside a dead third serve as empty after 3 s, if the topology has never changed.
-- A time with nanoseconds passes for a stamp, so it can give a stale state after another site's clocks ran ahead.
-- The status can lack a conflict for the retention window after a restart, and the console shows a stopped site as healthy for about 10 s.
+- The console shows a stopped site as healthy for about 10 s.

@@ -5,7 +5,7 @@ mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use plait_model::change::Verb;
 use plait_model::history::{Reach, Step};
 use plait_model::ids::SECOND;
@@ -50,15 +50,31 @@ pub fn sides(walk: &mut Walk) -> Result<Sides> {
 /// The paths that two sites have written, or that had a link when they were written, so that the status can count conflicts without reading all others. Those whose
 /// first write is forgotten when the second comes are found once the floor passes that.
 pub struct Contested {
-    /// Each has most of a name's hash and, in its lowest bits, the site that last wrote there, and whether a link or
-    /// a directory may be there.
-    writers: Mutex<Vec<u32>>,
+    writers: Mutex<Vec<Slot>>,
     slots: usize,
     suspects: Mutex<BTreeSet<Vec<u8>>>,
     /// With the time of each one's conflict, and whether that was old when it was found.
     found: Mutex<BTreeMap<Vec<u8>, (Time, bool)>>,
     /// Where [`Self::scan_on`] goes on, until it has ended.
     unscanned: Mutex<Option<Vec<u8>>>,
+}
+
+/// Most of a name's hash and, in its lowest bits, the site that last wrote there, and whether a link or a directory may be there.
+#[derive(Clone, Copy)]
+struct Slot(u32);
+
+impl Slot {
+    const SITES: u32 = SiteId::LIMIT as u32;
+
+    fn new(hash: u64, (site, has_link): (SiteId, bool)) -> Self {
+        let tag = (hash >> 32) as u32 / (2 * Self::SITES);
+        Self((2 * tag + u32::from(has_link)) * Self::SITES + u32::from(site.0))
+    }
+
+    fn of(self, hash: u64) -> Option<(SiteId, bool)> {
+        let writer = (SiteId((self.0 % Self::SITES) as u8), self.0 / Self::SITES % 2 == 1);
+        (Self::new(hash, writer).0 == self.0).then_some(writer)
+    }
 }
 
 fn reach_of(reach: &Reach, name: &[u8]) -> Time {
@@ -74,29 +90,43 @@ impl Contested {
 
     /// Each comes with whether it [can be overlooked](can_be_overlooked).
     pub fn arrived<'a>(&self, records: impl Iterator<Item = (Arrival<'a>, bool)>) {
-        let (mut writers, sites) = (self.writers.lock(), u32::from(SiteId::LIMIT));
-        if writers.is_empty() {
-            *writers = vec![0; self.slots];
-        }
+        let mut writers = self.writers();
         // A first pass without branches lets the processor fetch many slots at once.
         let hashed: Vec<_> =
             records.map(|record| (xxhash_rust::xxh3::xxh3_64(record.0.name), record)).collect();
-        let place = |hash: u64| hash as u32 as usize % self.slots;
-        std::hint::black_box(hashed.iter().fold(0, |all, (hash, _)| all | writers[place(*hash)]));
+        std::hint::black_box(hashed.iter().fold(0, |all, (hash, _)| all | writers[self.place(*hash)].0));
         for (hash, (Arrival { name, position, verb, .. }, is_link)) in hashed {
             if !is_link && matches!(verb, Some(Verb::Delete | Verb::SetAttrs)) {
                 continue;
             }
-            let (tag, site) = ((hash >> 32) as u32 / (2 * sites), u32::from(position.lane.author().site.0));
-            let slot = &mut writers[place(hash)];
-            let is_known = *slot / (2 * sites) == tag;
-            let was_link = is_known && *slot / sites % 2 == 1;
+            let (site, slot) = (position.lane.author().site, &mut writers[self.place(hash)]);
+            let (last_site, was_link) = slot.of(hash).unwrap_or((site, false));
             let has_link = is_link || (was_link && matches!(verb, Some(Verb::ToFile { .. })));
-            if (is_known && *slot % sites != site) || (was_link && !has_link && verb != Some(Verb::MovedAway))
-            {
+            if last_site != site || (was_link && !has_link && verb != Some(Verb::MovedAway)) {
                 self.suspect(name);
             }
-            *slot = (2 * tag + u32::from(has_link)) * sites + site;
+            *slot = Slot::new(hash, (site, has_link));
+        }
+    }
+
+    fn writers(&self) -> MutexGuard<'_, Vec<Slot>> {
+        let mut writers = self.writers.lock();
+        writers.resize(self.slots, Slot(0));
+        writers
+    }
+
+    fn place(&self, hash: u64) -> usize {
+        hash as u32 as usize % self.slots
+    }
+
+    /// Takes in a writer that the scan has found. Another may have come since the scan took its view of the table.
+    fn recall(&self, name: &[u8], writer: (SiteId, bool)) {
+        let hash = xxhash_rust::xxh3::xxh3_64(name);
+        let slot = &mut self.writers()[self.place(hash)];
+        if slot.0 == 0 {
+            *slot = Slot::new(hash, writer);
+        } else if slot.of(hash).is_some_and(|known| known != writer) {
+            self.suspect(name);
         }
     }
 
@@ -117,6 +147,9 @@ impl Contested {
             let mut walk = Walk::new(&mut cursor, &name, now.sight, reach_of(reach, &name));
             if !sides(&mut walk)?.steps.is_empty() || walk.is_behind {
                 self.suspect(&name);
+            }
+            if let Some(writer) = walk.last_writer {
+                self.recall(&name, writer);
             }
             cursor.skip_prefix(&name)?;
             left -= 1;

@@ -3,7 +3,7 @@
 use plait_model::history::seen::Outlook;
 use plait_model::history::{Action, Step};
 use plait_model::lost::vacant;
-use plait_model::{Change, Kind, Moved, OrderKey, Piece, Time, origin, stored};
+use plait_model::{Change, Kind, Moved, OrderKey, Piece, Position, SiteId, Time, origin, stored};
 
 use crate::conflicts::{Effect, Role};
 use crate::error::Result;
@@ -13,6 +13,8 @@ use crate::table::Cursor;
 
 pub struct Met {
     pub step: Step,
+    /// Where its other copies are, if it was sent again.
+    pub copies: Vec<Position>,
     pub outlook: Outlook,
     pub role: Role,
     pub effect: Effect,
@@ -35,17 +37,19 @@ pub struct Walk<'a, 'b> {
     has_ended: bool,
     /// It has passed a record that the view has yet to reach.
     pub is_behind: bool,
+    /// The site of the latest change that it has met and that made or wrote something, and whether that
+    /// [can be overlooked](Role::can_be_overlooked).
+    pub last_writer: Option<(SiteId, bool)>,
 }
 
 fn action_of(change: Change) -> Action {
     let departs = change.departure().is_some();
     match change.split_file().0 {
         Change::Put { mut attrs, .. } => match (origin::take(&mut attrs.meta), attrs.kind) {
-            // A regular file that is moved has an origin. Copies and restores expect vacant paths too.
-            (None, Kind::File) => Action::Put,
-            _ if vacant::find(&attrs.meta).is_some() => Action::Arrive,
-            (Some(identity), _) if identity.is_link => Action::Link,
+            (Some(identity), _) if identity.is_link && vacant::find(&attrs.meta).is_none() => Action::Link,
             (Some(_), _) => Action::Arrive,
+            // All else that is moved has an origin. Copies and restores expect vacant paths too.
+            (None, Kind::Directory) if vacant::find(&attrs.meta).is_some() => Action::Arrive,
             (None, Kind::Directory) => Action::Mkdir,
             (None, Kind::Symlink) => Action::Symlink,
             (None, _) => Action::Put,
@@ -64,7 +68,7 @@ fn action_of(change: Change) -> Action {
 
 impl<'a, 'b> Walk<'a, 'b> {
     pub fn new(cursor: &'a mut Cursor<'b>, name: &'a [u8], sight: Sight<'a>, reach: Time) -> Self {
-        Self { cursor, name, sight, reach, last: None, has_ended: false, is_behind: false }
+        Self { cursor, name, sight, reach, last: None, has_ended: false, is_behind: false, last_writer: None }
     }
 
     pub fn next(&mut self) -> Result<Option<Met>> {
@@ -82,11 +86,29 @@ impl<'a, 'b> Walk<'a, 'b> {
                 let (role, effect) = (Role::of(&change, key), Effect::of(&change));
                 let (bytes, action) = (Piece::total_size(change.pieces()), action_of(change));
                 self.last = Some(key);
+                if role.can_be_overlooked() || !matches!(action, Delete | Attributes) {
+                    self.last_writer.get_or_insert((position.lane.author().site, role.can_be_overlooked()));
+                }
                 self.has_ended = key.time <= self.reach && !matches!(action, Append | Write | Attributes);
                 let outlook = stored::outlook(stored).unwrap_or_default();
-                met = Some(Met { step: Step { key, position, action, bytes }, outlook, role, effect });
+                met = Some(Met {
+                    step: Step { key, position, action, bytes },
+                    copies: Vec::new(),
+                    outlook,
+                    role,
+                    effect,
+                });
             }
             self.cursor.advance()?;
+            while let Some(met) = &mut met
+                && let Some((row, _)) =
+                    self.cursor.row().filter(|(row, _)| key::name_of(row) == self.name && key::is_record(row))
+                && let (key, position) = key::parse_record(row)?
+                && key == met.step.key
+            {
+                met.copies.push(position);
+                self.cursor.advance()?;
+            }
             if let Some(met) = met.filter(|it| !(self.has_ended && it.step.action.removes())) {
                 return Ok(Some(met));
             }

@@ -1,4 +1,3 @@
-# xfail
 """A file two levels down is deleted, and its history is cleared. As of before the delete, a listing of the top must still
 have the directory that held it, or fail as expired. So must a stat of that directory. Variant: `control` (not cleared)."""
 

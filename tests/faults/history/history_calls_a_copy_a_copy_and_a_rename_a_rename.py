@@ -1,4 +1,3 @@
-# xfail
 """`plait history` must not call a directory's copy a rename, and must call the rename of a symbolic link one.
 Variant: `control` (a single file is copied, and a regular file is renamed)."""
 

@@ -1,7 +1,9 @@
+# also: nanoseconds; xfail
 """Arden's clocks are an hour fast, and it writes one file to another container. At brisk, whose clocks are right, a user
 then saves a second version of a file, deletes it by mistake, and restores it as of a moment between the two. She must get
-the second version, or an error. Variant: `control` (right clocks)."""
+the second version, or an error. Variants: `control` (right clocks), and `nanoseconds` (her clock gives those)."""
 
+import sys
 import time
 
 from _past import CONTROL, cli, lines, moment
@@ -27,7 +29,7 @@ time.sleep(3)
 with at("brisk") as s:
     s.put("report.txt", b"final text")
 time.sleep(2)
-before = moment()
+before = moment().replace("+", "123+") if "nanoseconds" in sys.argv else moment()
 time.sleep(2)
 cli("rm", "c/report.txt", site="brisk", check=True)
 done = cli("restore", "c/report.txt", "--at", before, site="brisk")

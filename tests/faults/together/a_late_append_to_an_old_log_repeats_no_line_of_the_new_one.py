@@ -1,4 +1,3 @@
-# xfail
 """A follower gives each line of `job > log` once, also when another site's append to the log before it comes late.
 
 In the control, that append arrives before the job starts.

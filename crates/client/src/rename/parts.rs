@@ -60,13 +60,11 @@ pub fn departures(stat: &Stat, Moved { through, mut seen }: Moved, moved_data: &
     let rest = seen.split_off(seen.len().min(MOST_SEEN));
     let rest = rest.chunks(MOST_SEEN).map(|seen| Moved { through: None, seen: seen.into() });
     let (began, opening, last) = (stat.lineage.born, stat.lineage.opening(), rest.len());
-    let change = |(part, moved)| match began
-        .zip(opening)
-        .filter(|_| matches!(stat.kind, Kind::File | Kind::Directory))
-    {
+    let is_plain = moved_data.ranges.is_empty() || stat.kind != Kind::File;
+    let change = |(part, moved)| match began.zip(opening) {
         Some((began, opening)) => {
             let departure = Box::new(Departure { moved, began, opening, is_last: part == last });
-            match moved_data.ranges.is_empty() {
+            match is_plain {
                 true => Change::Departed(departure),
                 false => Change::DepartedWith { departure, moved_data: moved_data.clone().into() },
             }

@@ -49,6 +49,12 @@ fn ends(cx: &Context) -> Vec<Position> {
     ends
 }
 
+/// Whether the site no longer has a write of its own, as after a restore.
+fn is_gone(cx: &Context, at: &Position) -> bool {
+    let mut holders = cx.directory().holders(at.lane).filter(|(node, _)| node.site == cx.me().site);
+    !cx.directory().is_authored(at.lane) && holders.all(|(_, held)| held.end() < at.end)
+}
+
 impl Outlooks {
     /// `None` if there is nothing to say. `unshown` carries over what the operation's log follows and the site does not show.
     pub fn of(
@@ -71,7 +77,8 @@ impl Outlooks {
                 && (it.lane.author().site != cx.me().site
                     || op.is_early
                     || !cx.is_caught_up()
-                    || it.end <= known.upto(it.lane))
+                    || it.end <= known.upto(it.lane)
+                    || is_gone(cx, it))
         };
         unshown.prune(known);
         for Deps { positions, whole } in opening.into_iter().chain([&op.deps]) {

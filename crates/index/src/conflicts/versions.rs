@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use plait_model::cut::EVERY_LOG;
 use plait_model::history::seen::Source;
 use plait_model::history::{Action, Step};
-use plait_model::{Change, Kind, LaneId, LogId, Moved, SessionId};
+use plait_model::{Change, Kind, LaneId, LogId, Moved, Position, SessionId, Time};
 
 use crate::error::Result;
 use crate::steps::{Met, Walk};
@@ -60,7 +60,7 @@ pub struct Search {
 
 impl Search {
     /// A change can be a later side only if it `is_in_history`.
-    pub fn meet(&mut self, Met { step, outlook, effect, .. }: &Met, is_in_history: bool) {
+    pub fn meet(&mut self, Met { step, copies, outlook, effect, .. }: &Met, is_in_history: bool) {
         if step.action.removes() {
             self.removers.insert(step.key.session);
             return;
@@ -77,7 +77,10 @@ impl Search {
                 || (later.is_mkdir && *effect != Effect::Other)
                 || (later.is_removed && sort.is_removed))
         };
-        if let Some(other) = self.last_unaware_of(step, harms) {
+        let unaware =
+            copies.iter().chain([&step.position]).map(|at| self.last_unaware_of(at, step.key.time, harms));
+        // To have seen one copy is to have seen the change.
+        if let Some(other) = unaware.min_by_key(|it| it.map(|later| later.key)).flatten() {
             self.sides.extend(self.sides.is_empty().then_some(other));
             self.sides.extend(self.sides.iter().all(|it| it.origin().0 != step.origin().0).then_some(step));
         }
@@ -96,13 +99,9 @@ impl Search {
         }
     }
 
-    fn last_unaware_of(
-        &self,
-        Step { key, position: at, .. }: &Step,
-        harms: impl Fn(&Sort) -> bool,
-    ) -> Option<Step> {
+    fn last_unaware_of(&self, at: &Position, time: Time, harms: impl Fn(&Sort) -> bool) -> Option<Step> {
         let places = [
-            (Stream::Source(Source::of(at.lane)), key.time),
+            (Stream::Source(Source::of(at.lane)), time),
             (Stream::Log(at.lane, at.log), at.end),
             (Stream::Log(at.lane, EVERY_LOG), at.end),
         ];

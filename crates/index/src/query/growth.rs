@@ -140,8 +140,12 @@ fn first_gain(now: Reader, before: Reader, name: &[u8], version: &Version) -> Re
         let is_write = !fold::resets(&record.change) && !matches!(record.change, Change::EnsureDir { .. });
         let Some(edit) = edit.filter(|_| is_write) else { return Ok(Continue(())) };
         if record.is_in(&before.sight.view.cut) {
+            // What comes late below an old truncation to nothing never shows, as below a put.
+            first.take_if(|_| {
+                edit.size == 0 && matches!(record.change, Change::Rewrite | Change::Truncate { .. })
+            });
             // An old write at a fixed offset lands on the bytes of a late append below it.
-            only_grew = gained == 0 || matches!(record.change, Change::Append { .. });
+            only_grew = first.is_none() || matches!(record.change, Change::Append { .. });
             // A truncation may have seen only the new copy of an append that was sent twice.
             may_take_other_bytes |= !version.emptied.is_empty()
                 && record.positions().any(|position| !before.sight.view.contains(position));

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use plait_model::history::{AsOf, History};
+use plait_model::history::seen::Outlook;
+use plait_model::history::{AsOf, History, HistoryQuery};
 use plait_model::query::{Detail, Found, Query, Stat};
 use plait_model::usage::Region;
-use plait_model::{Change, LaneId, Moved, OrderKey, Ranges, Retained, Time};
+use plait_model::{
+    Change, LaneId, Moved, NodeId, OrderKey, Position, Ranges, Retained, SiteId, Time, stored,
+};
 use proptest::prelude::*;
 use rand::prelude::*;
 
@@ -123,4 +126,47 @@ proptest! {
             }
         }
     }
+}
+
+#[test]
+fn a_write_that_has_seen_one_copy_of_a_resent_put_is_no_conflict() {
+    let lane = |site, is_bulk| LaneId::new(NodeId { site: SiteId(site), number: 0 }, 0).with_bulk(is_bulk);
+    for (lags, conflicts) in [([0, 0], 1), ([1, 0], 0), ([0, 1], 0)] {
+        let mut script = Script::new(Replica::in_memory_tuned(rig::tiny()));
+        for (time, lane) in [(1, lane(0, false)), (1, lane(0, true)), (2, lane(1, false))] {
+            put_with_lags(&mut script, lane, time, &lags);
+        }
+        let query = Query::History(HistoryQuery::Conflicts { after: None }, Arc::default());
+        let Found::History(page) = script.now().ask(query).found else { panic!("no page") };
+        assert_eq!(page.unpack().unwrap().items.len(), conflicts);
+    }
+}
+
+#[test]
+fn a_conflict_is_counted_though_a_restart_came_between_its_sides() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut script = Script::new(Replica::open(dir.path()).unwrap());
+    for site in 0..2 {
+        let (lane, time) = (LaneId::new(NodeId { site: SiteId(site), number: 0 }, 0), 1 + u64::from(site));
+        put_with_lags(&mut script, lane, time, &[0, 0]);
+        if site == 0 {
+            script.replica = Replica::in_memory();
+            script.replica = Replica::open(dir.path()).unwrap();
+        }
+        let Found::ConflictCounts(counts, true) =
+            script.now().ask(Query::ConflictCounts(Arc::default())).found
+        else {
+            panic!("no whole count")
+        };
+        assert_eq!(counts.len(), usize::from(site));
+    }
+}
+
+fn put_with_lags(script: &mut Script, lane: LaneId, time: Time, lags: &[u64]) {
+    let (position, mut change) = (Position { lane, log: 1, end: 1 }, Vec::new());
+    stored::begin(&Outlook { lags: lags.into(), ..Outlook::default() }, &mut change);
+    stored::encode_into(&rig::put(Vec::new()), &mut change);
+    let entry = rig::entry(rig::CONTAINER, "f", OrderKey { time, session: time }, position, &change);
+    script.replica.apply(lane, 1, &entry).unwrap();
+    script.cut.lanes.entry(lane).or_default().upto = 1;
 }

@@ -224,6 +224,25 @@ fn a_conflict_is_listed_though_other_lanes_have_overtaken_its_first_side() {
     });
 }
 
+#[test]
+#[should_panic(expected = "a conflict is missed")]
+fn a_conflict_is_listed_though_its_first_side_was_overtaken_just_now() {
+    case(&[LONG; 2], async |sim| {
+        let (client, near) = (open(sim, ABROAD).await, open(sim, node(0, 1)).await);
+        let unshipped = stop_shipping(sim, |lane| lane.author() == HOME);
+        open(sim, HOME).await.put("f", "earlier").await.unwrap();
+        near.put("g", "overtakes it").await.unwrap();
+        while client.session.get("g").await.is_err() {
+            client.put("busy", "").await.unwrap();
+        }
+        client.put("f", "later").await.unwrap();
+        sim.world().heal([unshipped]);
+        sim.settle().await;
+        let conflicts = open(sim, HOME).await.session.latest().conflicts().await.unwrap();
+        assert_eq!(conflicts.len(), 1, "a conflict is missed");
+    });
+}
+
 /// With two nodes down, the site takes the session's write though it lacks the one before.
 #[test]
 fn a_session_that_outlives_a_restore_has_no_conflict_with_what_it_had_read() {

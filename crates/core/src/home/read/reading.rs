@@ -338,7 +338,10 @@ impl Reading {
         *self.found.get_mut(number)? = Some(answer.found);
         self.decided_by.extend(answer.decided_by);
         self.awaited -= 1;
-        (self.awaited == 0).then(|| self.conclude())
+        (self.awaited == 0).then(|| match self.conclude() {
+            Step::Done(Ok(value)) => Step::Done(self.cleared_directory(&value).map_or(Ok(value), Err)),
+            step => step,
+        })
     }
 
     fn conclude(&mut self) -> Step {

@@ -6,7 +6,7 @@ use plait_model::history::{HistoryQuery, Reach, times};
 use plait_model::query::{Ask, Detail, Query};
 use plait_model::{Path, ShardId, Time};
 use plait_protocol::Error;
-use plait_protocol::wire::client::Read;
+use plait_protocol::wire::client::{Read, Value};
 
 use super::{Reading, Step};
 use crate::state::context::Context;
@@ -62,6 +62,32 @@ impl Reading {
 
     pub(super) fn expiry_of_the_past(&self, cx: &Context) -> Option<Error> {
         self.too_early((cx.floor().pledge.history.reach.of(&self.container), None))
+    }
+
+    /// A directory without a record exists through files at any depth. This is the error for an answer that lacks one
+    /// below which history has been cleared.
+    pub(super) fn cleared_directory(&self, value: &Value) -> Option<Error> {
+        let (as_of, reach) = self.basis.as_of.zip(self.reach.as_ref())?;
+        let mut cleared = reach.cleared(&self.container).filter(|&(_, time)| as_of.time < time).peekable();
+        cleared.peek()?;
+        let (top, time) = match (&self.read, value) {
+            (Read::Stat(paths), Value::Stats(stats)) => cleared.find(|(top, _)| {
+                let mut found = paths.iter().zip(stats);
+                found.any(|(path, stat)| top.below(path).is_some() && stat.is_none())
+            }),
+            (Read::List { dir, recursive: false, after, .. }, Value::List(pages)) => {
+                let page = pages.clone().merge().ok()?;
+                let lacks = |child: Path| {
+                    after.as_ref().is_none_or(|after| *after < child)
+                        && page.until.as_ref().is_none_or(|until| child <= *until)
+                        && page.items.iter().all(|it| it.stat.path != child)
+                };
+                let child = |top: &Path| dir.join(top.below(dir)?.split(|&byte| byte == b'/').next()?).ok();
+                cleared.find(|(top, _)| child(top).is_some_and(lacks))
+            }
+            _ => None,
+        }?;
+        self.too_early((time, Some(top)))
     }
 
     pub(super) fn ask_as_of(&self, mut asks: Vec<(ShardId, Ask)>) -> Step {
