@@ -286,14 +286,6 @@ impl Session {
         self.relocate(from.path.as_bytes(), to.path.as_bytes(), kind, |_| Ok(())).await.map(drop)
     }
 
-    /// Like [`Self::cp`], but the copy has the present as its mtime, and not its source's.
-    pub async fn cp_as_new(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
-        let (from, to) = self.ends(from.as_ref(), to.as_ref(), Last::Follow).await?;
-        let kind =
-            Relocation::NewCopy(to.stat.filter(|old| old.last.is_some()).map(|old| (old.kind, old.mode)));
-        self.relocate(from.path.as_bytes(), to.path.as_bytes(), kind, |_| Ok(())).await.map(drop)
-    }
-
     /// The path of what [`crate::Reader::find_source`] finds.
     pub async fn source_of(&self, name: &[u8]) -> Result<Path> {
         self.check_writable()?;

@@ -196,16 +196,18 @@ impl Reader {
                 contents.iter_mut().flatten().filter(lacking).partition(|content| content.data.is_empty());
             for content in begun {
                 let from = offset + content.data.len() as u64;
-                let mut whole = BytesMut::from(std::mem::take(&mut content.data));
-                let mut rest = self.rest(
-                    content.stat.path.clone(),
-                    from,
-                    from + content.lacking(offset, len) - whole.len() as u64,
-                );
+                let (lacking, path) = (content.lacking(offset, len), &content.stat.path);
+                let mut whole = Vec::from(std::mem::take(&mut content.data));
+                whole.try_reserve_exact(lacking as usize).map_err(|_| {
+                    Error::Invalid(format!(
+                        "{path:?} does not fit this process's memory; stream it, or read ranges"
+                    ))
+                })?;
+                let mut rest = self.rest(path.clone(), from, from + lacking);
                 while let Some(chunk) = rest.try_next().await? {
                     whole.extend_from_slice(&chunk);
                 }
-                content.data = whole.freeze();
+                content.data = whole.into();
             }
             if untouched.is_empty() {
                 return Ok(contents);

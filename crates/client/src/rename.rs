@@ -3,6 +3,7 @@
 mod claimed;
 mod concatenation;
 mod links;
+mod moving_out;
 mod own_put;
 mod parts;
 mod removal;
@@ -27,7 +28,7 @@ pub use self::concatenation::Concatenation;
 use self::links::Links;
 pub use self::removal::Removal;
 use crate::port::unexpected;
-use crate::{Pending, Reader, Result, Session, gate};
+use crate::{Pending, Place, Reader, Result, Session, gate};
 
 /// A long change goes out in operations of about this size.
 const DRAFT_BYTES: usize = 256 << 10;
@@ -41,6 +42,8 @@ pub(crate) enum Relocation {
     NewCopy(Option<(Kind, u16)>),
     /// A copy that has the identity of its source.
     Link,
+    /// Likewise, and it expects a [vacant] path.
+    NewLink,
     Rename,
     /// It does nothing unless the source exists, and neither path is or was a directory's.
     RenameIfFile,
@@ -48,7 +51,11 @@ pub(crate) enum Relocation {
 
 impl Relocation {
     fn keeps_source(self) -> bool {
-        matches!(self, Self::Copy | Self::CopyOver(..) | Self::NewCopy(_) | Self::Link)
+        matches!(self, Self::Copy | Self::CopyOver(..) | Self::NewCopy(_)) || self.links()
+    }
+
+    fn links(self) -> bool {
+        matches!(self, Self::Link | Self::NewLink)
     }
 
     fn attrs_of(self, source: &Stat, to: &Path, links: &mut Links) -> Attrs {
@@ -57,13 +64,10 @@ impl Relocation {
         if let Some(digests) = &source.digests {
             plait_model::digests::insert(&mut attrs.meta, digests);
         }
-        if let Some(identity) =
-            source.identity_abroad().filter(|_| self == Self::Link || !self.keeps_source())
-        {
-            let identity =
-                Identity { is_link: identity.is_link || self == Self::Link, ..identity }.renamed(to);
+        if let Some(identity) = source.identity_abroad().filter(|_| self.links() || !self.keeps_source()) {
+            let identity = Identity { is_link: identity.is_link || self.links(), ..identity }.renamed(to);
             origin::insert(&mut attrs.meta, identity);
-            let ties = if self == Self::Link { links.link(source, to) } else { links.rename(source, to) };
+            let ties = if self.links() { links.link(source, to) } else { links.rename(source, to) };
             ties.insert(&mut attrs.meta);
         }
         attrs
@@ -138,7 +142,7 @@ impl Plan {
             .then(|| parts::departures(&stat, moved, &MovedData::of(&pieces, self.losses)));
         let mut departures = departures.unwrap_or_default();
         let mut attrs = kind.attrs_of(&stat, &to, &mut self.links);
-        if self.is_below_top {
+        if self.is_below_top || kind == Relocation::NewLink {
             vacant::insert(&mut attrs.meta, &pieces);
         }
         let mut arrivals = parts::arrivals(attrs, pieces, vouchers);
@@ -338,25 +342,28 @@ impl Session {
         self.relocate(from.as_ref(), to.as_ref(), Relocation::Link, check).await
     }
 
-    /// Ends a move to another container: removes a file or a tree as the fixed `view` shows it, file by file.
-    /// A write that the view lacks stays.
-    pub async fn remove_seen(&self, view: &Reader, top: impl AsRef<[u8]>) -> Result<()> {
-        let top = Path::file(top)?;
-        let (mut below, mut queued) = (view.listing(top.clone(), true, Detail::Layout), Vec::new());
-        let (shortest, mut top, mut dirs) = (top.as_bytes().len(), view.layout(top).await?, BTreeSet::new());
-        while let Some(file) = below.next_file().await?.or_else(|| top.take()) {
-            let File { stat, moved, .. } = view.whole_layout(file).await?;
-            // By these records a mount knows that a directory has gone, and has not only emptied.
-            for dir in path::ancestors(stat.path.as_bytes()).take_while(|dir| dir.len() >= shortest) {
-                if dirs.insert(dir.to_vec()) {
-                    queued.push(self.queue(view.removal(&Path::file(dir)?, bare_departure())).await?);
-                }
-            }
-            for change in parts::departures(&stat, moved, &MovedData::default()) {
-                queued.push(self.queue(view.removal(&stat.path, change)).await?);
-            }
+    /// Like [`Self::link_checked`], for a path that should be vacant. A file that it replaces all the same is [kept](vacant).
+    pub async fn link_as_new(
+        &self,
+        from: &Path,
+        to: &Path,
+        check: impl FnMut(&Stat) -> Result<()>,
+    ) -> Result<Option<OrderKey>> {
+        self.relocate(from.as_bytes(), to.as_bytes(), Relocation::NewLink, check).await
+    }
+
+    /// Copies the file that the fixed `view` has at `from`. The copy has the present as its mtime, and is no more open to
+    /// others than what it replaces.
+    pub async fn copy_as_new(&self, view: &Reader, from: Path, to: Place) -> Result<()> {
+        let old = to.stat.filter(|old| old.last.is_some()).map(|old| (old.kind, old.mode));
+        let (to, mut view) = (to.path, view.clone());
+        let layout = view.request_file(Read::PlainLayout { from: from.clone(), to: to.clone() }).await?;
+        let (read, ends) = (FirstRead { view, layout, losses: 0 }, [from.as_bytes(), to.as_bytes()]);
+        let kind = Relocation::NewCopy(old);
+        match self.start_relocating(async { Ok(()) }, Some(read), ends, kind, |_| Ok(())).await? {
+            Some(pending) => pending.await,
+            None => Ok(()),
         }
-        futures::future::try_join_all(queued).await.map(drop)
     }
 
     pub(crate) async fn relocate(

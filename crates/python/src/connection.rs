@@ -6,7 +6,8 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use plait_client::{
-    Attrs, Bytes, ClientConfig, Error, Kind, Last, Meta, Options, Path, Pending, Purpose, Session, Write,
+    Attrs, Bytes, ClientConfig, Error, Hold, Kind, Last, Meta, Options, Path, Pending, Purpose, Session,
+    Write,
 };
 use plait_model::{Change, limits};
 use plait_transfer::Progress;
@@ -178,11 +179,12 @@ impl Connection {
     fn copy_many(
         &self,
         py: Python<'_>,
+        view: &Reader,
         sources: Vec<Bound<'_, PyBytes>>,
         targets: Vec<Bound<'_, PyBytes>>,
     ) -> PyResult<bool> {
         let [sources, targets] = [&sources, &targets].map(|names| crate::reader::slices(names));
-        block(py, plait_transfer::copy_all(self.0.get(py)?, &sources, &targets))
+        block(py, plait_transfer::copy_all(self.0.get(py)?, view.inner(py)?, &sources, &targets))
     }
 
     fn delete_many(&self, py: Python<'_>, paths: Vec<Bound<'_, PyBytes>>) -> PyResult<()> {
@@ -304,9 +306,10 @@ impl Connection {
         block(py, self.0.get(py)?.mv(src, dst))
     }
 
-    fn copy_as_new(&self, py: Python<'_>, src: &[u8], dst: &[u8]) -> PyResult<()> {
-        let session = self.0.get(py)?;
-        block(py, async { session.cp_as_new(session.source_of(src).await?, dst).await })
+    fn copy_as_new(&self, py: Python<'_>, view: &Reader, src: &[u8], dst: &[u8]) -> PyResult<()> {
+        let (session, view) = (self.0.get(py)?, view.inner(py)?);
+        let copy = |place| async move { session.copy_as_new(view, Path::file(src)?, place).await };
+        block(py, session.write_in_place((dst, Purpose::File, Hold::Shared), copy))
     }
 
     fn copy(&self, py: Python<'_>, src: &[u8], dst: &[u8]) -> PyResult<()> {

@@ -44,6 +44,11 @@ fn check_local_links(py: Python<'_>, path: PathBuf) -> PyResult<()> {
     plait_transfer::own_links(&path).map(drop).map_err(|error| error.raise(py))
 }
 
+#[pyfunction]
+fn replaceable_file(py: Python<'_>, path: PathBuf) -> PyResult<Option<std::ffi::OsString>> {
+    Ok(plait_transfer::replaceable_file(&path).map_err(|error| error.raise(py))?.map(Into::into))
+}
+
 #[pymodule(gil_used = true)]
 mod _native {
     #[pymodule_export]
@@ -71,7 +76,7 @@ mod _native {
     #[pymodule_export]
     use super::version::Version;
     #[pymodule_export]
-    use super::{check_local_links, check_path};
+    use super::{check_local_links, check_path, replaceable_file};
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -184,11 +184,21 @@ impl Output {
     }
 
     fn read<'py>(&self, py: Python<'py>, most: u64) -> PyResult<Bound<'py, PyBytes>> {
-        let data = self.with(py, |contents| {
-            let mut data = vec![0; contents.available(most)];
-            contents.read(&mut data).map(|()| data)
-        })?;
-        Ok(PyBytes::new(py, &data))
+        let mut len = self.with(py, |contents| Ok(contents.available(most)))?;
+        loop {
+            let wanted = len;
+            // Unlike Rust, Python raises an error if it has no room.
+            let data = PyBytes::new_with(py, wanted, |data| {
+                self.with(py, |contents| {
+                    len = contents.available(most);
+                    if len == wanted { contents.read(data) } else { Ok(()) }
+                })
+            })?;
+            // Another thread may have used the file in between.
+            if len == wanted {
+                return Ok(data);
+            }
+        }
     }
 
     fn truncate(&self, py: Python<'_>, size: u64) -> PyResult<()> {

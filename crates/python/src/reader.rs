@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use plait_client::{Bytes, Content, Error, Last, Stat, View};
+use plait_client::{Bytes, Error, Last, Stat, View};
 use plait_transfer::Progress;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
@@ -66,7 +66,7 @@ impl Reader {
         length: Option<u64>,
     ) -> PyResult<Bound<'py, PyBytes>> {
         let content = block(py, self.0.get(py)?.fetch_many([path], offset, length))?.remove(0);
-        Ok(PyBytes::new(py, &content.map_err(|error| error.raise(py))?.data))
+        copy_of(py, &content.map_err(|error| error.raise(py))?.data)
     }
 
     fn get_many<'py>(
@@ -77,8 +77,7 @@ impl Reader {
         length: Option<u64>,
     ) -> PyResult<Vec<Option<Bound<'py, PyBytes>>>> {
         let contents = block(py, self.0.get(py)?.fetch_many(slices(&paths), offset, length))?;
-        let data = |content| Ok(if_any::<Content>(content)?.map(|file| PyBytes::new(py, &file.data)));
-        contents.into_iter().map(data).collect::<Result<_, Error>>().map_err(|error| error.raise(py))
+        copies_of(py, contents.into_iter().map(|content| Ok(content?.data)))
     }
 
     /// Each is a path, an offset and a length.
@@ -90,8 +89,7 @@ impl Reader {
         let ranges: Vec<_> =
             ranges.iter().map(|(path, offset, len)| (path.as_bytes(), *offset, *len)).collect();
         let contents = block(py, plait_transfer::read_ranges(self.0.get(py)?, &ranges))?;
-        let data = |content| Ok(if_any::<Bytes>(content)?.map(|data| PyBytes::new(py, &data)));
-        contents.into_iter().map(data).collect::<Result<_, Error>>().map_err(|error| error.raise(py))
+        copies_of(py, contents)
     }
 
     /// What each path leads to at this fixed view, with the bytes of a file that is `small`.
@@ -231,4 +229,22 @@ impl Reader {
         })?;
         Ok(progress.warning())
     }
+}
+
+/// Unlike `PyBytes::new`, it raises `MemoryError` if there is no room.
+fn copy_of<'py>(py: Python<'py>, data: &[u8]) -> PyResult<Bound<'py, PyBytes>> {
+    PyBytes::new_with(py, data.len(), |copy| {
+        copy.copy_from_slice(data);
+        Ok(())
+    })
+}
+
+fn copies_of(
+    py: Python<'_>,
+    contents: impl IntoIterator<Item = Result<Bytes, Error>>,
+) -> PyResult<Vec<Option<Bound<'_, PyBytes>>>> {
+    let copy = |content| {
+        if_any(content).map_err(|error| error.raise(py))?.map(|data: Bytes| copy_of(py, &data)).transpose()
+    };
+    contents.into_iter().map(copy).collect()
 }

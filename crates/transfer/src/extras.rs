@@ -209,6 +209,11 @@ async fn check_local_dirs(root: &LocalPath, source: &Source<'_>) -> Result<()> {
 }
 
 pub async fn delete_local(root: &LocalPath, source: &Source<'_>) -> Result<()> {
+    if let Source::Remote(view, top) = source
+        && !view.session().is_snapshot()
+    {
+        mounts::refuse_overlap(root, view.session().container(), top)?;
+    }
     check_local_dirs(root, source).await?;
     let mut walk = WalkDir::new(root.join("")).min_depth(1).contents_first(true).into_iter();
     loop {

@@ -31,7 +31,7 @@ pub use progress::Progress;
 pub use remote::{copy_between, remove_tree};
 pub use restore::{Restored, restore};
 pub use sink::close;
-pub use target::{is_directory, own_links};
+pub use target::{is_directory, own_links, replaceable_file};
 pub use upload::{stage, upload};
 
 /// What a copy of a directory does with the files that its destination has already.
@@ -42,4 +42,6 @@ pub struct Options {
     pub delete: bool,
     /// A link that has a file's name in the container is replaced, as by a move, and not followed.
     pub replaces_link: bool,
+    /// The source is an earlier state of the destination, so its modes come back also where they are more open.
+    pub is_rollback: bool,
 }

@@ -39,16 +39,22 @@ pub async fn save_all(session: &Session, entries: Vec<(Bytes, Attrs, Bytes)>) ->
     release_after(claim, put_all(session, puts.collect()).await.map(|()| true)).await
 }
 
-/// Copies what each source leads to, in any order, and dates the copies now. For a directory it only makes one. Whether it did.
-pub async fn copy_all(session: &Session, sources: &[&[u8]], targets: &[&[u8]]) -> Result<bool> {
-    let found = unless_refused(session.latest().find_many(sources, Last::Follow).await)?;
+/// Copies what each source leads to at the fixed `view`, in any order, and dates the copies now. For a directory it only
+/// makes one. Whether it did.
+pub async fn copy_all(
+    session: &Session,
+    view: &Reader,
+    sources: &[&[u8]],
+    targets: &[&[u8]],
+) -> Result<bool> {
+    let found = unless_refused(view.find_many(sources, Last::Follow).await)?;
     let Some(Ok(sources)) = found.map(Result::<Vec<_>>::from_iter) else { return Ok(false) };
     let targets: Vec<_> = targets.iter().zip(&sources).map(|(&name, source)| (name, source.kind)).collect();
     let Some((claim, places)) = places(session, &targets).await? else { return Ok(false) };
-    release_after(claim, copy_to(session, sources, places).await).await
+    release_after(claim, copy_to(session, view, sources, places).await).await
 }
 
-async fn copy_to(session: &Session, sources: Vec<Stat>, places: Vec<Place>) -> Result<bool> {
+async fn copy_to(session: &Session, view: &Reader, sources: Vec<Stat>, places: Vec<Place>) -> Result<bool> {
     let read: HashSet<_> = sources.iter().map(|source| &source.path).collect();
     if places.iter().any(|place| read.contains(&place.path)) {
         return Ok(false);
@@ -60,7 +66,7 @@ async fn copy_to(session: &Session, sources: Vec<Stat>, places: Vec<Place>) -> R
     // What is still under way after a refusal must not be sent, and meet the next call.
     let session = session.in_order();
     let copies: Vec<_> =
-        files.into_iter().map(|(source, place)| session.cp_as_new(source.path, place.path)).collect();
+        files.into_iter().map(|(source, place)| session.copy_as_new(view, source.path, place)).collect();
     stream::iter(copies).buffer_unordered(AT_ONCE).try_collect().await.map(|()| true)
 }
 
@@ -87,10 +93,14 @@ async fn release_after<T>(claim: Claim, outcome: Result<T>) -> Result<T> {
     }
 }
 
+/// Whether one name of a list can be the cause.
+pub(crate) fn is_refusal(error: &Error) -> bool {
+    matches!(error, Error::IsDirectory(_) | Error::Exists(_) | Error::Invalid(_)) || error.leads_nowhere()
+}
+
 fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
-        Err(Error::IsDirectory(_) | Error::Exists(_) | Error::Invalid(_)) => Ok(None),
-        Err(error) if error.leads_nowhere() => Ok(None),
+        Err(error) if is_refusal(&error) => Ok(None),
         result => result.map(Some),
     }
 }

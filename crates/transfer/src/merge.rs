@@ -3,16 +3,17 @@
 //! Below its top, a copy replaces a link that has a file's name and never passes through one, as a download does.
 
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::Stream;
 use plait_client::{
-    Attrs, Bytes, Error, Hold, Kind, Last, Path, Pending, Place, Purpose, Session, Stat, Upload, Write,
+    Attrs, Bytes, Claim, Error, Hold, Kind, Last, Path, Pending, Place, Prepared, Purpose, Session, Stat,
+    Upload, Write,
 };
-use plait_model::change::meta_shares;
+use plait_model::change::{meta_bytes, meta_shares};
 use plait_model::{Change, limits};
 
 use crate::extras::{self, Source};
+use crate::lists::is_refusal;
 use crate::symlinks::{self, Symlink};
 use crate::{Compare, Options, Progress, Result, compare};
 
@@ -30,6 +31,14 @@ impl Admitted {
     }
 }
 
+/// A file that travels in a batch.
+pub struct Small {
+    pub path: Path,
+    pub attrs: Attrs,
+    pub data: Bytes,
+    pub prepared: Prepared,
+}
+
 pub struct Merge<'a> {
     pub session: &'a Session,
     top: Place,
@@ -38,8 +47,7 @@ pub struct Merge<'a> {
     /// The mtime of each directory, which filling it moves.
     dir_times: Mutex<Vec<(Path, Option<i64>)>>,
     postponed: Mutex<Vec<(Path, Attrs, Bytes)>>,
-    /// See [`Progress::narrowed`].
-    narrowed: AtomicU64,
+    is_rollback: bool,
 }
 
 impl<'a> Merge<'a> {
@@ -71,7 +79,7 @@ impl<'a> Merge<'a> {
             compare: options.compare,
             dir_times: Mutex::default(),
             postponed: Mutex::default(),
-            narrowed: AtomicU64::default(),
+            is_rollback: options.is_rollback,
         })
     }
 
@@ -83,10 +91,6 @@ impl<'a> Merge<'a> {
     /// The attributes that each file gets, or why it cannot have its path.
     pub async fn admit(&self, files: Vec<(Path, Attrs)>) -> Result<Vec<Result<Admitted>>> {
         let admitted = self.judge(files.clone()).await?;
-        let is_narrowed = |((_, attrs), it): &(&(Path, Attrs), &Result<Admitted>)| {
-            attrs.mode.is_some() && it.as_ref().is_ok_and(|it| it.attrs.mode != attrs.mode)
-        };
-        self.narrowed.fetch_add(files.iter().zip(&admitted).filter(is_narrowed).count() as u64, Relaxed);
         let dirs = files.into_iter().zip(&admitted).filter(|((_, attrs), it)| {
             attrs.kind == Kind::Directory && it.as_ref().is_ok_and(|it| !it.hides_file())
         });
@@ -144,14 +148,14 @@ impl<'a> Merge<'a> {
 
     /// Makes or refuses the postponed links, and gives the directories their mtimes again.
     pub async fn finish(&self, progress: &Progress) -> Result<()> {
-        progress.add_narrowed(self.narrowed.load(Relaxed));
         let postponed = std::mem::take(&mut *self.postponed.lock().expect("no holder panics"));
         for (path, attrs, text) in postponed {
-            let outcome = match self.leads_to_itself(&path, &text).await? {
-                true => Err(symlinks::refuse_remote(&path)),
-                false => self.session.start(path, Write::Put(attrs), text).await?.await.map_err(Into::into),
-            };
-            progress.settle(outcome)?;
+            if self.leads_to_itself(&path, &text).await? {
+                progress.settle(Err(symlinks::refuse_remote(&path)))?;
+            } else {
+                let link = Small { path, attrs, prepared: Prepared::new(text.clone()), data: text };
+                self.put_small(vec![link], progress).await?;
+            }
         }
         let dir_times = std::mem::take(&mut *self.dir_times.lock().expect("no holder panics"));
         set_mtimes(self.session, &dir_times).await
@@ -162,7 +166,7 @@ impl<'a> Merge<'a> {
         if !self.top.is_dir() {
             return Ok(files
                 .into_iter()
-                .map(|(_, attrs)| Ok(Admitted { attrs: self.top.narrow(attrs), old: None }))
+                .map(|(_, attrs)| Ok(Admitted { attrs: self.attrs_at(&self.top, attrs), old: None }))
                 .collect());
         }
         let paths: Vec<_> = files.iter().map(|(path, _)| path.clone()).collect();
@@ -171,11 +175,60 @@ impl<'a> Merge<'a> {
             Ok(place) if place.path == path => match (attrs.kind == Kind::Directory, place.is_dir()) {
                 (false, true) => Err(Error::IsDirectory(path)),
                 (true, false) if place.stat.is_some() => Err(Error::NotDirectory(path)),
-                _ => Ok(Admitted { attrs: place.narrow(attrs), old: place.stat }),
+                _ => Ok(Admitted { attrs: self.attrs_at(&place, attrs), old: place.stat }),
             },
             _ => Err(below_no_dir(&path)),
         };
         Ok(files.into_iter().zip(places).map(|pair| Ok(admit(pair)?)).collect())
+    }
+
+    fn attrs_at(&self, place: &Place, attrs: Attrs) -> Attrs {
+        if self.is_rollback { attrs } else { place.narrow(attrs) }
+    }
+
+    /// Puts files under a claim of their paths, by what has those now.
+    pub async fn put_small(&self, files: Vec<Small>, progress: &Progress) -> Result<()> {
+        let mut groups = vec![files];
+        while let Some(mut files) = groups.pop().filter(|files| !files.is_empty()) {
+            let wanted =
+                Vec::from_iter(files.iter().map(|it| (it.path.as_bytes(), Purpose::Link, Hold::Shared)));
+            match self.session.claim_places(&wanted).await {
+                Err(error) if is_refusal(&error) && files.len() > 1 => {
+                    groups.extend([files.split_off(files.len() / 2), files])
+                }
+                Err(error) if files.len() > 1 => return Err(error.into()),
+                Err(error) => progress.settle(Err(error.into()))?,
+                Ok((claim, places)) => {
+                    for outcome in Claim::during(Some(claim), self.put_at(files, places)).await? {
+                        progress.settle(outcome.map(|len| progress.add_bytes(len)).map_err(Into::into))?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues them all, and then gives each one's size once it is acknowledged.
+    async fn put_at(
+        &self,
+        files: Vec<Small>,
+        places: Vec<Place>,
+    ) -> plait_client::Result<Vec<plait_client::Result<usize>>> {
+        let mut queued = Vec::with_capacity(files.len());
+        for (Small { path, attrs, data, prepared }, place) in files.into_iter().zip(places) {
+            let (attrs, len) = (self.attrs_at(&place, attrs), data.len());
+            let pending = if place.path != path {
+                Err(below_no_dir(&path))
+            } else if meta_bytes(&attrs.meta) > limits::META {
+                let mut upload = self.session.upload();
+                upload.write(data).await?;
+                Ok(upload.commit_replica(&path, attrs, false).await?)
+            } else {
+                Ok(self.session.start_prepared(path, Write::Put(attrs), prepared).await?)
+            };
+            queued.push(async move { pending?.await.map(|()| len) });
+        }
+        Ok(futures::future::join_all(queued).await)
     }
 
     /// Commits a file that was long on its way, by what has its path now.
@@ -185,7 +238,7 @@ impl<'a> Merge<'a> {
             if place.path != *path {
                 return Err(below_no_dir(path));
             }
-            staged.commit_replica(path, place.narrow(attrs), false).await?.await
+            staged.commit_replica(path, self.attrs_at(&place, attrs), false).await?.await
         };
         Ok(self.session.write_in_place((path.as_bytes(), Purpose::Link, Hold::Shared), commit).await?)
     }

@@ -16,7 +16,6 @@ struct Counters {
     files: AtomicU64,
     bytes: AtomicU64,
     skipped: AtomicU64,
-    narrowed: AtomicU64,
     errors: Mutex<Vec<Error>>,
     /// How many files were copied without all of their metadata, and why the first was.
     stripped: Mutex<Option<(u64, Error)>>,
@@ -29,15 +28,6 @@ impl Progress {
 
     pub fn bytes(&self) -> u64 {
         self.0.bytes.load(Relaxed)
-    }
-
-    /// How many copies in a container lack their source's mode, since that is more open than what they replaced.
-    pub fn narrowed(&self) -> u64 {
-        self.0.narrowed.load(Relaxed)
-    }
-
-    pub(crate) fn add_narrowed(&self, count: u64) {
-        self.0.narrowed.fetch_add(count, Relaxed);
     }
 
     /// For work that only looks at files.

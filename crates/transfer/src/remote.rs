@@ -3,14 +3,13 @@
 use std::collections::HashSet;
 
 use futures::{TryStreamExt, future};
-use plait_client::{Attrs, Bytes, Kind, Path, Prepared, Reader, Session, Stat, Write};
-use plait_model::change::meta_bytes;
+use plait_client::{Attrs, Bytes, Kind, Path, Prepared, Reader, Session, Stat};
+use plait_model::Change;
 use plait_model::path::ancestors;
-use plait_model::{Change, limits};
 
 use crate::batch::{self, AT_ONCE, Work, blocking};
 use crate::extras::Source;
-use crate::merge::{Admitted, Merge, start_dir};
+use crate::merge::{Admitted, Merge, Small, start_dir};
 use crate::{Error, Options, Progress, Result, compare};
 
 /// Copies `top`, as `view` shows it, to `to` in the session's container.
@@ -60,11 +59,35 @@ pub async fn copy_between(
         .try_for_each_concurrent(AT_ONCE, copy)
         .await?;
     session.carry_on_from(view.session()).await?;
+    if options.is_rollback {
+        reset_once_implicit(view, session, to).await?;
+    }
     merge.finish(progress).await?;
     progress.finish()
 }
 
-/// Takes and compresses `files` on another thread, queues them all, then waits for their acknowledgements.
+/// Gives the default mode, and no metadata, to the directories at and below `top` that had no record in the `past`.
+async fn reset_once_implicit(past: &Reader, session: &Session, top: &Path) -> Result<()> {
+    let (mut listing, mut page) =
+        (session.latest().list(top, true)?, session.latest().stat_many([top]).await?);
+    while !page.is_empty() {
+        let dirs = Vec::from_iter(page.into_iter().flatten().filter(|it| it.is_dir() && it.last.is_some()));
+        let earlier = past.stat_many(Vec::from_iter(dirs.iter().map(|dir| dir.path.clone()))).await?;
+        for (now, then) in dirs.into_iter().zip(earlier) {
+            if let Some(then) = then.filter(|then| then.last.is_none())
+                && (then.mode, &then.meta) != (now.mode, &now.meta)
+            {
+                start_dir(session, &now.path, Attrs { mtime: None, ..then.attrs() }, Some(&now))
+                    .await?
+                    .await?;
+            }
+        }
+        page = listing.next_page().await?.into_iter().map(Some).collect();
+    }
+    Ok(())
+}
+
+/// Takes and compresses `files` on another thread, makes the directories among them, and then puts the others.
 pub(crate) async fn put_batch(
     merge: &Merge<'_>,
     files: impl IntoIterator<Item = Result<(Path, Attrs, Bytes)>> + Send + 'static,
@@ -85,29 +108,22 @@ pub(crate) async fn put_batch(
     let admitted = merge.admit(wanted).await?;
     let are_there =
         merge.has_each(admitted.iter().zip(files.iter().map(|(_, data, _)| data)).collect()).await;
-    let mut queued = Vec::with_capacity(files.len());
+    let (mut dirs, mut small) = (Vec::new(), Vec::new());
     for (((path, data, prepared), file), is_there) in files.into_iter().zip(admitted).zip(are_there) {
         match file {
             Ok(file) if merge.postpones(&file, &data).await? => {}
             Ok(file) if file.hides_file() => {}
             Ok(Admitted { attrs, old }) if attrs.kind == Kind::Directory => {
-                queued.push((0, start_dir(merge.session, &path, attrs, old.as_ref()).await?))
+                dirs.push(start_dir(merge.session, &path, attrs, old.as_ref()).await?)
             }
-            Ok(Admitted { attrs, .. }) if !is_there && meta_bytes(&attrs.meta) > limits::META => {
-                let mut upload = merge.session.upload();
-                upload.write(data.clone()).await?;
-                queued.push((data.len(), upload.commit_replica(&path, attrs, false).await?))
-            }
-            Ok(Admitted { attrs, .. }) if !is_there => queued
-                .push((data.len(), merge.session.start_prepared(path, Write::Put(attrs), prepared).await?)),
+            Ok(Admitted { attrs, .. }) if !is_there => small.push(Small { path, attrs, data, prepared }),
             outcome => progress.settle(outcome.map(drop))?,
         }
     }
-    for (len, pending) in queued {
+    for pending in dirs {
         progress.settle(pending.await.map_err(Into::into))?;
-        progress.add_bytes(len);
     }
-    Ok(())
+    merge.put_small(small, progress).await
 }
 
 /// Deletes `top` and all that one view shows below it. Each deletion is atomic, and the whole is not.

@@ -103,9 +103,21 @@ impl Restoring<'_> {
             (self.past.stat_many(above.clone()).await?, self.session.latest().stat_many(above).await?);
         let has_record =
             |dir: &Option<Stat>| dir.as_ref().is_some_and(|dir| dir.is_dir() && dir.last.is_some());
-        let lost = then.into_iter().zip(now).filter(|(then, now)| has_record(then) && now.is_none());
-        let mut dirs: Vec<_> = lost.filter_map(|(then, _)| then).collect();
+        let (mut dirs, mut reopened) = (Vec::new(), Vec::new());
+        for pair in then.into_iter().zip(now).filter(|(then, _)| has_record(then)) {
+            match pair {
+                (Some(then), None) => dirs.push(then),
+                // A later write has brought it back with the default mode. It is in use, so it is only closed again.
+                (Some(then), Some(now)) if now.last.is_none() => {
+                    let mode = plait_model::mode::narrow(now.mode, then.mode);
+                    reopened.extend((mode != now.mode).then_some(Stat { mode, ..now }));
+                }
+                _ => {}
+            }
+        }
         self.past.add_entry_times(&mut dirs).await?;
+        self.session.latest().add_entry_times(&mut reopened).await?;
+        dirs.extend(reopened);
         self.copy(Work::Batch(dirs)).await
     }
 
@@ -252,8 +264,7 @@ impl Restoring<'_> {
                 self.notes().dir_times.push((old.path, Some(old.mtime)));
                 continue;
             }
-            let expects_vacancy = !self.overwrites && old.kind == Kind::File;
-            let put = upload.commit_replica(&old.path, old.attrs(), expects_vacancy).await?;
+            let put = upload.commit_replica(&old.path, old.attrs(), !self.overwrites).await?;
             self.notes().puts.extend((!old.ties.names().is_empty()).then_some((old.path, put.key())));
             queued.push(put);
         }
@@ -277,7 +288,11 @@ impl Restoring<'_> {
             if is_back || !self.admits(name, occupants.remove(0))? {
                 return Ok(true);
             }
-            match self.session.link_checked(&first.path, &name.path, check).await {
+            let linked = match self.overwrites {
+                true => self.session.link_checked(&first.path, &name.path, check).await,
+                false => self.session.link_as_new(&first.path, &name.path, check).await,
+            };
+            match linked {
                 Ok(_) => self.count().map(|()| true),
                 Err(Error::Stale(_) | Error::NotFound(_)) => Ok(false),
                 Err(error) => Err(error.into()),

@@ -52,6 +52,12 @@ pub fn own_links(to: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(links)
 }
 
+/// The regular file that `to` leads to, unless `to` stands for one that a process has open.
+pub fn replaceable_file(to: &Path) -> io::Result<Option<PathBuf>> {
+    let is_by_name = to.is_file() && !own_links(to)?.iter().any(|link| is_descriptor(link));
+    is_by_name.then(|| fs::canonicalize(to)).transpose()
+}
+
 impl Target {
     /// For the copy of something of this `kind`. It may wait for a pipe's reader.
     pub fn open(to: &Path, kind: Kind) -> io::Result<Self> {

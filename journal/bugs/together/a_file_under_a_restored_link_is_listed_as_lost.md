@@ -2,10 +2,14 @@
 
 **Found by.** An independent test of the clients, used together.
 
-**How it showed.** If an unseen file ends up under a restored one, `plait lost` must have it. In a partition, one site put two files, and the other restored a symbolic link and the second name of a hard link at those paths, without `--overwrite`. Both files were replaced, and neither was listed. It failed in 3 runs of 3, and in 0 of 2 without the trigger.
+**How it showed.** In a partition one site put two files, and the other restored a symbolic and a hard link at those paths, without `--overwrite`. Neither file was listed.
 
-**Cause.** In crates/transfer/src/restore.rs, `commit` marks only a regular file as expecting a vacant path, and `link` marks nothing.
+**Cause.** Only the put of a regular file was marked as expecting a vacant path.
 
-**Fix.** Open. Not tried. `plait conflicts` lists the paths for as long as history has them.
+**Fix.** Both kinds of link are marked too.
 
-**Test.** The case of this name.
+**Still open.** That mends the safety net. The unseen file is [still replaced](../../restore.md).
+
+**Cost.** `plait history` calls such a hard link a rename, since a directory's rename writes the same record.
+
+**Test.** `tests/faults/together/a_file_under_a_restored_link_is_listed_as_lost.py`.

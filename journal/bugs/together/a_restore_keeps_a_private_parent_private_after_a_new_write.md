@@ -2,10 +2,12 @@
 
 **Found by.** An independent test of the clients, used together.
 
-**How it showed.** A restore brings back the directories above its path, with their modes. A directory of mode 700 was deleted, a running job appended to its log there, and one of its folders was restored. The directory then had 755, so all could read the restored files. The restore said nothing. It failed in 3 runs of 3, and in 0 of 2 without the trigger.
+**How it showed.** A directory of mode 700 was deleted, a job appended to its log there, and one of its folders was restored. The directory then had 755.
 
-**Cause.** `make_parents` in crates/transfer/src/restore.rs takes a parent for lost only if nothing has its path. One that exists only through a new file is passed over, though `admits` restores such a directory within the tree.
+**Cause.** A parent that existed through a new file was [left alone](../history/restoring_a_file_leaves_a_live_parent_alone.md).
 
-**Fix.** Open. Not tried. Restore the private directory itself, or set its mode first.
+**Fix.** Such a parent loses the permissions that it had denied to others. It gains none, and keeps its time.
 
-**Test.** The case of this name.
+**Cost.** The job's new files are closed to others too.
+
+**Test.** `tests/faults/together/a_restore_keeps_a_private_parent_private_after_a_new_write.py`.

@@ -2,10 +2,12 @@
 
 **Found by.** An independent test of the clients, used together.
 
-**How it showed.** `--delete` must be refused if one side holds the other, also by way of a mount. `plait cp -r --delete plait://c/run/final MOUNT/run` exited with 0. It had deleted `run/final` and all else in `run`, and left only the copies. It failed in 3 runs of 3, and in 0 of 2 without the trigger.
+**How it showed.** `plait cp -r --delete plait://c/run/final MOUNT/run` exited with 0, and had deleted `run/final` and all else in `run`.
 
-**Cause.** In crates/transfer/src/extras.rs, only `delete_remote` calls `mounts::refuse_overlap`. `delete_local` does not.
+**Cause.** Only an upload looked for an overlap by way of a mount.
 
-**Fix.** Open. Not tried. Name both sides by their URLs.
+**Fix.** A download does too, unless it reads a snapshot or the past, which no delete can harm.
 
-**Test.** The case of this name.
+**Cost.** None.
+
+**Test.** `tests/faults/together/cp_delete_refuses_a_target_that_holds_its_source_through_a_mount.py`.

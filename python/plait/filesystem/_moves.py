@@ -39,7 +39,8 @@ class Moves(Writes):
     ) -> None:
         skips_missing = recursive if on_error is None else on_error != "raise"
         path1 = self._after_failed_writes(path1)
-        with self._as_one_call() as fs:
+        # A list's later items may copy what its earlier ones have made.
+        with self._at_one_cut() if is_one(path1) or is_one(path2) else self._as_one_call() as fs:
             sources, targets = pair_up(fs, path1, fs, path2, recursive, maxdepth)
             if len(sources) != len(targets):
                 raise InvalidError(f"there are {len(sources)} sources and {len(targets)} targets")
@@ -64,22 +65,24 @@ class Moves(Writes):
     def _copy_at_once(self, session: SharedSession, batch: list[Pair]) -> bool:
         containers, sources = zip(*(self._split(pair.other) for pair in batch), strict=True)
         ends = _args.paths(sources), _args.paths(pair.path for pair in batch)
-        is_done = set(containers) == {session.container} and session._link.connection().copy_many(*ends)
+        if set(containers) != {session.container}:
+            return False
+        with self._view(session.container) as view:
+            is_done = session._link.connection().copy_many(view._reader(), *ends)
         if is_done:
             self._settle(session)
         return is_done
 
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
-        (source, src), (target, dst) = self._locate(path1), self._locate(path2)
-        stat = source.stat(src, follow_symlinks=True)
-        if stat.is_dir:
-            return self.makedirs(path2, exist_ok=True)
-        place = target._place(dst, "file")
-        if source is target:
-            target._link.connection().copy_as_new(_args.path(stat.path), _args.path(place.path))
-        else:
-            with source.view() as view:
-                target._copy_file_from(source, view, stat.path, place.path)
+        (source, src), (target, dst) = self._locate(self._after_failed_writes(path1)), self._locate(path2)
+        with self._view(self._split(path1)[0]) as view:
+            stat = view.stat(src, follow_symlinks=True)
+            if stat.is_dir:
+                return self.makedirs(path2, exist_ok=True)
+            if source is target:
+                target._link.connection().copy_as_new(view._reader(), _args.path(stat.path), _args.path(dst))
+            else:
+                target._copy_file_from(source, view, stat.path, target._place(dst, "file").path)
         self._settle(target)
 
     def mv(
@@ -103,7 +106,7 @@ class Moves(Writes):
                         fs._settle_now(target)
                         # No site may show the removal, or outlive this one with it, without the copy.
                         source._link.connection().rely_on(target._link.connection())
-                        source._remove_seen(view, old)
+                        source._link.connection().remove_seen(view._reader(), _args.path(old))
                 fs._settle(source)
 
     def _ends(self, sources: Any, target: Any) -> Iterator[tuple[str, str, bool]]:

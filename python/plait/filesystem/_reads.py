@@ -2,9 +2,7 @@
 
 import contextlib
 import os
-import secrets
 from collections import defaultdict
-from collections.abc import Iterator
 from glob import has_magic
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -20,6 +18,7 @@ from .._records import Stat
 from ..errors import Error, IsDirectoryError
 from ._files import SMALL, ReadFile
 from ._listings import MISSING, Listings
+from ._local import local_copy
 from ._patterns import expand, is_one, literally, pair_up
 
 Bound: TypeAlias = int | None
@@ -161,7 +160,7 @@ class Reads(Listings):
             if lpath is None or isfilelike(lpath) or outfile:
                 AbstractFileSystem.get_file(fs, rpath, lpath, callback, outfile, **options)
             elif options:
-                with _local_copy(fs._stat(rpath, follow=True), lpath) as target:
+                with local_copy(fs._stat(rpath, follow=True), lpath) as target:
                     AbstractFileSystem.get_file(fs, rpath, target, callback, **options)
             else:
                 container, path = fs._split(rpath)
@@ -169,30 +168,11 @@ class Reads(Listings):
                     _download(view, path, None, lpath, callback)
 
 
-@contextlib.contextmanager
-def _local_copy(stat: Stat, local: Any) -> Iterator[Any]:
-    """Where to write. A new local file is no easier to read than the original, and appears whole."""
-    _native.check_local_links(os.fsdecode(local))
-    if stat.is_dir or os.path.lexists(local):
-        yield local
-        return
-    os.makedirs(folder := os.path.dirname(os.fsdecode(local)) or ".", exist_ok=True)
-    partial = os.path.join(folder, f".plait-{secrets.token_hex(8)}")
-    try:
-        os.close(os.open(partial, os.O_CREAT | os.O_EXCL | os.O_WRONLY, stat.mode & 0o777 | 0o200))
-        yield partial
-        os.replace(partial, local)
-    except BaseException:
-        with contextlib.suppress(OSError):
-            os.remove(partial)
-        raise
-
-
 def _download(
     view: View, path: str, known: tuple[Stat, bytes | None] | None, local: Any, callback: Any
 ) -> None:
     stat, content = known or (view.stat(path, follow_symlinks=True), None)
-    with _local_copy(stat, local) as target:
+    with local_copy(stat, local) as target:
         if stat.is_dir:
             return os.makedirs(local, exist_ok=True)
         chunks = view.chunks(stat.path) if content is None else [content]

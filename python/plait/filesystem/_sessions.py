@@ -63,6 +63,8 @@ class SharedSession(Session):
     def _copy_file_from(self, reader: Session, view: View, source: str, target: str) -> None:
         """Like `_copy_from`, for a file whose copy is dated now. The view is `reader`'s."""
         stat = view.stat(source, follow_symlinks=True)
+        if stat.kind != "file":
+            return self._copy_from(view, stat.path, target)
         file = Writer(self._upload(target, _args.attrs("file", stat.meta, stat.mode), "narrow"), target)
         try:
             file.writelines(view.chunks(stat.path))
@@ -70,25 +72,6 @@ class SharedSession(Session):
             file._save()
         finally:
             file.discard()
-
-    def _remove_seen(self, view: View, path: str) -> None:
-        """Removes a file or a tree as `view` shows it, and no write that the view lacks.
-
-        A file that has changed since stays whole, so that a writer who has it open can go on.
-        """
-        top = view.stat(path)
-        seen = list(view.list(path, recursive=True)) if top.is_dir else [top]
-        present = self.stat_many(stat.path for stat in seen)
-        kept = {
-            old.path for old, new in zip(seen, present, strict=True) if new and not old.is_dir and new != old
-        }
-        holders = {above for changed in kept for above in above_all(changed)}
-        ahead = [path]
-        while ahead:
-            if (path := ahead.pop()) in holders:
-                ahead.extend(stat.path for stat in view.list(path))
-            elif path not in kept:
-                self._link.connection().remove_seen(view._reader(), _args.path(path))
 
 
 def above_all(path: str) -> Iterator[str]:

@@ -1,4 +1,3 @@
-# xfail sometimes
 """Between two containers, fsspec's `mv` "removes only what it copied: a file that changes meanwhile stays". Another session
 appends to one file and overwrites a byte of another, while both are still whole at the source. They must stay there whole.
 In the control the changes come during the copy, and not during the removal."""

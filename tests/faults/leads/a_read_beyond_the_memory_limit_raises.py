@@ -1,4 +1,3 @@
-# xfail
 """A read that does not fit the process's memory limit must raise, so that open files are saved or kept.
 
 The control has the same limit, and reads 1 MiB. The same read of a local file is there for comparison.

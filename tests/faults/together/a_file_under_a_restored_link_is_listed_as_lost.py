@@ -1,4 +1,3 @@
-# xfail
 """Another site's unseen file stays, or is in `plait lost`, if a restore without `--overwrite` puts a link there.
 
 In the control, the restored names are plain files.

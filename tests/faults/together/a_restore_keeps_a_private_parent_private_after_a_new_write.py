@@ -1,4 +1,3 @@
-# xfail
 """A restored file is no more open than it was, also if a job has written to its deleted parent since.
 
 The control leaves that write out.

@@ -1,4 +1,3 @@
-# xfail
 """`cp -r --delete` spares its source if the target is a mount's folder that holds it.
 
 The control names the same target by its URL.

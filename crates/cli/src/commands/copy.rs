@@ -79,7 +79,7 @@ impl Command {
         Options {
             compare: if self.all { Compare::Never } else { Compare::Bytes },
             delete: self.delete,
-            replaces_link: false,
+            ..Options::default()
         }
     }
 
@@ -131,7 +131,8 @@ impl Command {
         let (view, top) = self.source(&source, from).await?;
         let to = target(session, to, (!top.is_dir()).then(|| remote::file_name(&from.path))).await?;
         let is_live = within && self.cut.is_none();
-        let real = match self.delete && is_live {
+        let mirrors = self.delete && source.container() == session.container();
+        let real = match mirrors {
             true => session.latest().locate(&to, Last::Follow).await?.path,
             false => to.clone(),
         };
@@ -147,19 +148,11 @@ impl Command {
                 outcome => return Ok(outcome?),
             }
         }
-        let narrowed = with_progress(async |progress| {
-            let copied =
-                plait_transfer::copy_between(&view, top, session, &to, self.options(), progress).await;
-            copied.map(|()| progress.narrowed())
+        let options = Options { is_rollback: mirrors && real == top.path, ..self.options() };
+        let copy = with_progress(async |progress| {
+            plait_transfer::copy_between(&view, top, session, &to, options, progress).await
         });
-        if let count @ 1.. = narrowed.await?
-            && source.is_snapshot()
-        {
-            eprintln!(
-                "plait: the modes of {count} are not back, since a copy is no more open than what it replaces"
-            );
-        }
-        Ok(())
+        Ok(copy.await?)
     }
 
     async fn transfer(&self, work: impl AsyncFnOnce(&Progress) -> plait_transfer::Result<()>) -> Result<()> {

@@ -1,0 +1,68 @@
+"""fsspec's `get` and `copy` give whole files of the right kind, from one cut."""
+
+import os
+
+import fsspec
+import pytest
+from fsspec.callbacks import Callback
+from harness import noise
+
+
+@pytest.fixture
+def fs(cluster):
+    return fsspec.filesystem("plait", config=cluster.config("arden"), skip_instance_cache=True)
+
+
+class Interruption(Callback):
+    def relative_update(self, inc=1):
+        raise InterruptedError
+
+
+@pytest.mark.parametrize("way", ["name", "symlink", "hard link"])
+def test_a_download_changes_a_local_file_only_once_it_is_whole(fs, container, tmp_path, way):
+    fs.pipe(name := f"{container}/f", data := noise(1 << 20))
+    (old := tmp_path / "old").write_bytes(b"the only copy")
+    old.chmod(0o640)
+    os.setxattr(old, "user.sample", b"7")
+    target = old if way == "name" else tmp_path / "link"
+    if way != "name":
+        target.symlink_to(old) if way == "symlink" else target.hardlink_to(old)
+    with pytest.raises(InterruptedError):
+        fs.get_file(name, target, callback=Interruption())
+    assert old.read_bytes() == b"the only copy"
+    fs.get(name, str(target))
+    assert old.read_bytes() == data and target.samefile(old)
+    assert (old.stat().st_mode & 0o777, os.getxattr(old, "user.sample")) == (0o640, b"7")
+    assert set(tmp_path.iterdir()) == {old, target}
+
+
+def test_a_download_to_a_descriptor_reaches_its_open_file(fs, container, tmp_path):
+    fs.pipe(name := f"{container}/f", b"reads")
+    with open(tmp_path / "output", "w+b") as output:
+        fs.get_file(name, f"/dev/fd/{output.fileno()}")
+        assert output.read() == b"reads"
+
+
+@pytest.mark.parametrize("suffix", ["", "-other"])
+def test_a_copy_of_a_tree_reads_one_cut(fs, container, suffix, monkeypatch):
+    names = [f"tree/{number:03}" for number in range(3 if suffix else 300)]
+    session = fs.session(container)
+    session.put_many(dict.fromkeys(names, b"old"))
+    settle = type(fs)._settle
+
+    def change_the_source(*args):
+        session.put_many(dict.fromkeys([names[0], names[-1]], b"new"))
+        settle(*args)
+
+    monkeypatch.setattr(type(fs), "_settle", change_the_source)
+    fs.copy(f"{container}/tree", copy := f"{container}{suffix}/copy", recursive=True)
+    assert session.get(names[-1]) == b"new"
+    assert list(fs.cat(copy, recursive=True).values()) == [b"old"] * len(names)
+
+
+@pytest.mark.parametrize("suffix", ["", "-other"])
+def test_a_copy_of_a_fifo_is_one(fs, cluster, container, tmp_path, suffix):
+    os.mkfifo(tmp_path / "fifo")
+    cluster.run("arden", "cp", "-r", tmp_path, f"plait://{container}/tree")
+    fs.copy(f"{container}/tree", f"{container}{suffix}/copy", recursive=True)
+    assert fs.session(container + suffix).stat("copy/fifo").kind == "fifo"
