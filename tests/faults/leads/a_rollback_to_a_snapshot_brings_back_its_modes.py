@@ -1,4 +1,4 @@
-"""The rollback of docs/jobs.md must bring back a snapshot's modes, or say that it has not.
+"""The rollback of docs/jobs.md must bring back a snapshot's modes.
 
 The control's mistake changes bytes and no mode.
 """
@@ -31,10 +31,9 @@ got = run("plait", "cp", "-r", "--delete", "plait://c@before-cleanup/run7", "pla
 check("the bytes are back (control)", got.returncode or at().get("run7/calls.vcf") == b"calls\n", "yes")
 wrong = [f"{path} is {mode} and was {before[path]}" for path, mode in modes().items() if mode != before[path]]
 said = (got.stdout + got.stderr).strip()
-is_told = got.returncode != 0 or "mode" in said or "permission" in said
 check(
     "the modes",
-    not wrong or is_told,
+    not wrong and got.returncode == 0,
     f"{', '.join(wrong) or 'as before'}; exit {got.returncode}, output {said!r}",
 )
-verdict("the snapshot's modes, or a word that they are not back")
+verdict("the snapshot's modes")
