@@ -62,7 +62,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K139, K140, K143, K173 | A mount's stale answers after a put, a false `vouch` or an emptied directory | Not tried |
 | K141 | Mappings are in no order | Open; [argued](bugs/mount/what_the_kernel_does_not_tell.md) |
 | K144 | Causes do not cross placements | Fixed for `mv`. The rest is open |
-| K145 | S3 leaves files out | Reproduced, not tried |
+| K145 | S3 leaves files out | Fixed for names that are not UTF-8, by an error |
 
 ## Security and the rest
 

@@ -4,6 +4,9 @@ import functools
 import random
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+from botocore.exceptions import ClientError
+
 
 def expected(keys, prefix, delimiter, after):
     def entry(key):
@@ -77,3 +80,17 @@ def test_what_other_interfaces_make_is_listed_as_it_can_be_read(s3_cluster, buck
         "empty/",
         "run/",
     ]
+
+
+def test_a_name_that_is_not_utf_8_fails_only_the_page_that_would_have_it(s3_cluster, bucket, container):
+    with s3_cluster.connect("arden", container) as session:
+        session.put_many({b"a": b"", b"odd/caf\xe9": b"", b"z": b""})
+
+    def listed(**options):
+        return [it["Key"] for it in bucket.list_objects_v2(**options)["Contents"]]
+
+    assert listed(Delimiter="/") == ["a", "z"]
+    assert (listed(MaxKeys=1), listed(StartAfter="p"), listed(Prefix="z")) == (["a"], ["z"], ["z"])
+    assert bucket.list_objects_v2(MaxKeys=1)["IsTruncated"]
+    with pytest.raises(ClientError, match="odd/caf.* is not UTF-8"):
+        listed()

@@ -110,7 +110,12 @@ impl Session {
         let (key, clock) = (SessionKey(rand::random()), move || uptime().saturating_sub(epoch));
         let (port, opening) = Self::on_host(link::host_name(), key, container, options, clock)?;
         tokio::spawn(link::run(port, config.clone()));
-        opening.await.inspect(|session| _ = session.0.config.get_or_init(|| config.clone()))
+        let session = opening.await?;
+        session.0.config.get_or_init(|| config.clone());
+        if let Some(past) = session.port().inspect(Machine::past_to_await) {
+            session.await_published(past, "what was read here before it left", session.1.timeout).await?;
+        }
+        Ok(session)
     }
 
     /// Opens a session whose messages and time the caller supplies through the [`Port`]. It takes nothing
@@ -219,6 +224,11 @@ impl Session {
     /// Whether it can do no more. A new one can carry on from its [`Self::bequest`].
     pub fn has_ended(&self) -> bool {
         self.port().has_ended()
+    }
+
+    /// Whether data has been declared lost since it opened, so that it can never flush again.
+    pub fn has_outlived_a_loss(&self) -> bool {
+        self.port().inspect(Machine::has_outlived_a_loss)
     }
 
     /// Waits until all writes so far are acknowledged or refused. A refusal goes to the write's own caller, and

@@ -25,7 +25,7 @@ pub fn later(time: Time, elapsed: Duration) -> Time {
 }
 
 /// A site's number, below [`SiteId::LIMIT`]. It is never used again for another site.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SiteId(pub u8);
 
 impl SiteId {

@@ -52,7 +52,15 @@ pub async fn page(reader: &Reader, query: &Query<'_>) -> Result<Page> {
     let dir = query.prefix.rsplit_once('/').map_or(Ok(Path::default()), |(dir, _)| Path::file(dir));
     let (Ok(dir), 1..) = (dir, query.most) else { return Ok(page) };
     let mut keys = Walk::open(reader.fixed().await?, dir, query).await?;
-    while let Some((key, object)) = keys.next().await? {
+    loop {
+        let is_full = page.objects.len() + page.prefixes.len() == query.most;
+        let (key, object) = match keys.next().await {
+            Ok(Some(found)) => found,
+            Ok(None) => return Ok(page),
+            // That is the next page's error.
+            Err(Error::Invalid(_)) if is_full => break,
+            Err(error) => return Err(error),
+        };
         let is_reserved = key.starts_with(RESERVED);
         let group = if is_reserved { Some(RESERVED) } else { query.group(&key) };
         if let Some(group) = group {
@@ -60,8 +68,7 @@ pub async fn page(reader: &Reader, query: &Query<'_>) -> Result<Page> {
         }
         if is_reserved || group.is_some_and(|group| group <= query.after) {
             continue;
-        } else if page.objects.len() + page.prefixes.len() == query.most {
-            page.next = page.objects.last().map(|(key, _)| key).max(page.prefixes.last()).cloned();
+        } else if is_full {
             break;
         }
         match group {
@@ -69,6 +76,7 @@ pub async fn page(reader: &Reader, query: &Query<'_>) -> Result<Page> {
             None => page.objects.push((key, object)),
         }
     }
+    page.next = page.objects.last().map(|(key, _)| key).max(page.prefixes.last()).cloned();
     Ok(page)
 }
 
@@ -227,6 +235,15 @@ impl Keys {
         key.starts_with(&self.scope.prefix).then_some(key)
     }
 
+    /// Whether the listing would be incomplete without it, and cannot name it.
+    fn lacks_key(&self, Entry { path, stat, link, .. }: &Entry) -> bool {
+        let path = path.as_bytes();
+        str::from_utf8(path).is_err()
+            && path.starts_with(self.scope.prefix.as_bytes())
+            && path >= &self.from[..]
+            && (!stat.is_dir() || link.is_some() || self.scope.is_flat)
+    }
+
     /// Whether its key is wanted, or one that the walk would find through it.
     fn is_wanted(&self, (key, entry): &(String, Entry)) -> bool {
         let is_entered = entry.link.is_some() && !self.scope.is_flat;
@@ -266,6 +283,12 @@ impl Keys {
                 }
                 _ => match self.entries.pop_front() {
                     None => return Ok(None),
+                    Some(entry) if self.lacks_key(&entry) => {
+                        let path = entry.path;
+                        return Err(Error::Invalid(format!(
+                            "{path:?} is not UTF-8, so it has no key; rename it with `plait mv`, or list another prefix"
+                        )));
+                    }
                     Some(dir) if dir.stat.is_dir() => {
                         self.hold_back(dir);
                         None

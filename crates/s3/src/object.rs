@@ -31,6 +31,9 @@ pub struct Digests {
     /// The sizes of its parts, each with how many in a row have it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub parts: Vec<(u64, u16)>,
+    /// For a part that was copied, the mode of its source.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_mode: Option<u16>,
 }
 
 impl Digests {

@@ -220,7 +220,8 @@ impl<S: From<Session>> Pool<S> {
         }
         let new = || Pooled { slot: Slot::default(), used: now };
         let pooled = pool.entry((user, bucket.into())).or_insert_with(new);
-        if pooled.slot.get().is_some_and(|it| it.as_ref().map_or(true, |(session, _)| session.has_ended())) {
+        let is_spent = |(session, _): &(Session, _)| session.has_ended() || session.has_outlived_a_loss();
+        if pooled.slot.get().is_some_and(|it| it.as_ref().map_or(true, is_spent)) {
             *pooled = new();
         }
         pooled.used = now;

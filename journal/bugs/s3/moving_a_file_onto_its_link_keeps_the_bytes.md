@@ -10,6 +10,8 @@
 
 **Still open.** With `--checksum` or `--size-only`, rclone falls back on the size. Only a false size or MD5 would differ, and either would fail every download. Refusing the delete would take an index from each file to its links.
 
+**Failed attempts.** A key was given a false MD5 in rclone's metadata. `moveto --checksum` then copied before it deleted, but a download failed as "corrupted on transfer". An endpoint could remember the links that it has shown, but a restart or a second endpoint would then decide whether data survives. On a local disk, `rclone moveto -L --checksum` loses the file in the same way.
+
 **Cost.** rclone has no MD5 for such a key.
 
 **Test.** `tests/faults/s3/moving_a_file_onto_its_link_keeps_the_bytes.py`. What is open has `rclone_moves_a_file_onto_its_link_by_checksum.py`, expected to fail.

@@ -2,10 +2,12 @@
 
 **Found by.** An independent test of the clients, used together.
 
-**How it showed.** A copy through S3 must be no more open to others than its source. boto3's `copy` of a file of 9 MiB and mode 600 gave mode 644. With 7 MiB it gave 600. It failed in 3 runs of 3, and in 0 of 2 without the trigger.
+**How it showed.** boto3's `copy` of a file of 9 MiB and mode 600 gave mode 644.
 
-**Cause.** From 8 MiB, clients copy by `UploadPartCopy`. Only `CopyObject` narrows the mode, in `Ready::attrs` of crates/s3/src/calls/copy.rs.
+**Cause.** From 8 MiB clients copy in parts, and only `CopyObject` narrowed the mode.
 
-**Fix.** Open. Not tried. Raise the client's `multipart_threshold`, or use `plait cp`.
+**Fix.** A copied part keeps its source's mode beside its digests, and the completion narrows the object's by each.
 
-**Test.** The case of this name.
+**Cost.** None.
+
+**Test.** `tests/faults/together/s3_copies_a_large_private_file_privately.py`.

@@ -2,10 +2,10 @@
 
 **Found by.** An independent test of the clients, used together.
 
-**How it showed.** `Last-Modified` must never go back. In a partition, one site replaced a file, and the other then appended to it through an open file. Once the put arrived, the object had its bytes and an earlier date. `If-Modified-Since` with the date of the old bytes gave 304. It failed in 3 runs of 3, and in 0 of 2 without the trigger.
+**How it showed.** In a partition, one site replaced a file, and the other then appended to it through an open file. Once the put arrived, the object had its bytes and an earlier date. `If-Modified-Since` with the date of the old bytes gave 304.
 
-**Cause.** `Object::changed` in crates/s3/src/object.rs gives the time of the last write that counts. The late put made the append void, so that time fell back to its own.
+**Cause.** The date is that of the last write that counts. The late put made the append void.
 
-**Fix.** Open. Not tried. Validate with `If-None-Match`.
+**Fix.** Open. Nothing was built. Counting void writes would keep the date from going back, but it would not rise, since no record is later than the append. That takes the time of a record's arrival, which no index stores. Never answering 304 would leave `If-Unmodified-Since` wrong. Validate with `If-None-Match`.
 
-**Test.** The case of this name.
+**Test.** The case of this name, expected to fail.

@@ -1,4 +1,3 @@
-# xfail
 """Jobs at Arden put objects through S3 every second. Corvel is lost in the middle of a large write to another
 container. The operator retires it, and declares the range lost with `--let-in`. The sites are then caught up, and
 `plait put --flush` works. A new S3 client's put with `x-plait-flush` must work too, at least on its fourth try.

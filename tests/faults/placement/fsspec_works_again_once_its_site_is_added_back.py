@@ -1,4 +1,3 @@
-# xfail
 """A worker at Brisk has used a container through fsspec. Brisk is taken away from it, and added back.
 
 Its session may end, but a file system has no other to offer, so later calls must work. In the control Brisk stays."""

@@ -1,4 +1,3 @@
-# xfail
 """A site is down for longer than the time-out while sessions rename directories. `UnavailableError` must leave each session usable.
 
 With `control`, the sessions rename files instead.

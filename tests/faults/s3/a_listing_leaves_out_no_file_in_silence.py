@@ -1,4 +1,3 @@
-# xfail
 """A bucket has a file whose name is not UTF-8. A listing must have a key for it, or fail."""
 
 from _s3 import client, code

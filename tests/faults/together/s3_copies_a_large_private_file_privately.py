@@ -1,4 +1,3 @@
-# xfail
 """A copy through S3 is no more open than its source, also if the client copies it in parts.
 
 boto3 and the AWS CLI do that from 8 MiB. The control's file has 7 MiB.

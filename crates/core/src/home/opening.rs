@@ -73,6 +73,7 @@ fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, answer:
             lost,
             renewal: cx.floor().renewal(),
             zone: cx.zone(),
+            site: cx.me().site,
         }),
     );
 }

@@ -47,6 +47,11 @@ impl<W> Session<W> {
         self.past.losses.harmless as u32
     }
 
+    /// Whether it knows of a range that was declared lost after its past began.
+    pub fn has_outlived_a_loss(&self) -> bool {
+        self.losses() > self.past.losses.at_opening()
+    }
+
     pub(super) fn hear_of_losses(&mut self, lost: &[Lost]) {
         if self.past.losses.is_robbed_by(lost) {
             let reason = "data that it may have written or read has been declared lost; open a new session";

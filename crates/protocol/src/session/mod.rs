@@ -328,6 +328,9 @@ impl<W> Session<W> {
 
     fn welcomed(&mut self, now: Now, welcome: Welcome) {
         self.past.enter(welcome.zone);
+        if self.opening.is_some() {
+            self.past.open_at(welcome.site);
+        }
         self.hello.zone = self.past.zone;
         self.hear_of_losses(&welcome.lost);
         if self.ended.is_some() {

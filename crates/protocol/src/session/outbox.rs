@@ -55,6 +55,14 @@ fn is_refused_alike(op: &Op, error: &Error) -> bool {
     }
 }
 
+/// Whether it begins a rename that holds locks on names only.
+fn is_claimed_rename(op: &Op) -> bool {
+    (op.source.is_some() || super::reclaim::ends_of(op).is_some())
+        && op.locks.iter().any(|grant| grant.key.kind == LockKind::Name)
+        && op.locks.iter().all(|grant| !grant.key.kind.is_on_file())
+        && op.edits.iter().any(|edit| edit.change.moved().is_some())
+}
+
 /// The operations that a refusal removed, and the dependencies that no later one took over.
 pub struct Dropped {
     pub seqs: Vec<Seq>,
@@ -163,13 +171,7 @@ impl Outbox {
     /// After [`Self::rewind`]: whether the refused operation may be dropped, since it begins a rename that holds locks on
     /// names only, and whose caller still waits to find out what became of it.
     pub fn set_rename_aside(&mut self) -> bool {
-        let is_one = |Queued { op, is_abandoned, .. }: &&Queued| {
-            !is_abandoned
-                && (op.source.is_some() || super::reclaim::ends_of(op).is_some())
-                && op.locks.iter().any(|grant| grant.key.kind == LockKind::Name)
-                && op.locks.iter().all(|grant| !grant.key.kind.is_on_file())
-                && op.edits.iter().any(|edit| edit.change.moved().is_some())
-        };
+        let is_one = |it: &&Queued| !it.is_abandoned && is_claimed_rename(&it.op);
         let time = self
             .queue
             .get(self.sent)
@@ -178,6 +180,12 @@ impl Outbox {
             .map(|it| it.op.time);
         self.set_aside.extend(time);
         time.is_some()
+    }
+
+    /// After [`Self::rewind`]: whether the refused operation is all of such a rename, and its caller no longer waits.
+    pub fn is_at_abandoned_rename(&self) -> bool {
+        let is_one = |it: &Queued| it.is_abandoned && !it.op.more && is_claimed_rename(&it.op);
+        self.queue.get(self.sent).is_some_and(is_one) && !self.is_inside_change()
     }
 
     /// Its caller no longer waits for the rename with this time. True if that has been set aside.

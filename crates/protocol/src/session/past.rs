@@ -6,7 +6,7 @@ use plait_model::access::{Allowance, Shown};
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::history::{AsOf, times};
 use plait_model::topology::ZoneId;
-use plait_model::{Cut, CutName, Deps, LaneCut, LaneId, LogId, Offset, Position, Time, View};
+use plait_model::{Cut, CutName, Deps, LaneCut, LaneId, LogId, Offset, Position, SiteId, Time, View};
 use rustc_hash::FxHashMap;
 
 use super::losses::Losses;
@@ -61,6 +61,10 @@ pub struct Past {
     fixed: Option<View>,
     cache_at: Option<Arc<Cut>>,
     pub(super) zone: ZoneChoice,
+    /// The id of the site whose cuts `basis` names.
+    site: Option<SiteId>,
+    /// It began under another id of the site.
+    has_moved: bool,
     /// See [`plait_model::text::Token::foreign`].
     pub(super) foreign: Vec<(ZoneId, Position)>,
 }
@@ -85,6 +89,8 @@ impl Default for Past {
             fixed: None,
             cache_at: None,
             zone: ZoneChoice::Any,
+            site: None,
+            has_moved: false,
             foreign: Vec::new(),
         }
     }
@@ -267,6 +273,14 @@ impl Past {
         }
     }
 
+    /// No cut covers one of the site's former id by name. So the opener [waits](super::Session::past_to_await) instead.
+    pub(super) fn open_at(&mut self, site: SiteId) {
+        self.has_moved = self.site.replace(site).is_some_and(|former| former != site);
+        if self.has_moved {
+            self.basis.marks.clear();
+        }
+    }
+
     /// The past of a new session that carries on from this one, given what its unacknowledged
     /// operations depend on.
     pub(super) fn inherited(&self, mut unacknowledged: Deps) -> Past {
@@ -280,6 +294,11 @@ impl Past {
 }
 
 impl<W> super::Session<W> {
+    /// All that its forerunners had written and seen, if that must be published before its first read.
+    pub fn past_to_await(&self) -> Option<Deps> {
+        self.past.has_moved.then(|| self.past.clone().take_deps())
+    }
+
     /// Makes its later views cover these cuts of its site.
     pub fn cover(&mut self, cuts: &[CutName]) {
         let Past { basis: Basis { marks, .. }, horizon, .. } = &mut self.past;

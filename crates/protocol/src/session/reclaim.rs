@@ -1,11 +1,12 @@
-//! Finishes a creation, a removal or a file's rename whose claim was lost, as in a restart of the site.
+//! Finishes a creation, a removal or a rename whose claim was lost, as in a restart of the site.
 //!
 //! The session asks for the locks again and looks at the name. If nobody else has changed that, the write goes out once
 //! more with its old order key, so it counts once however many nodes have stored it. The new grants serve only the queued
 //! writes. To all other callers the locks stay lost.
 
+use plait_model::late::Departure;
 use plait_model::query::{Detail, Stat};
-use plait_model::{Change, Kind, OrderKey, Path, SessionId, Time, path};
+use plait_model::{Change, Kind, OrderKey, Path, SessionId, Time, limits, path};
 
 use super::Session;
 use crate::wire::client::{At, Call, CallId, Edit, Op, Read, Request, Response, Seq, Value};
@@ -20,12 +21,24 @@ enum Question {
     Name,
     /// It is a rename, so both of its names count.
     Ends,
+    /// Its caller has given up on a rename that may be a directory's. This gathers the site's writes for the next two.
+    GatherForRename,
+    /// All paths that such a rename changes.
+    Paths,
+    /// Whether its source has an entry after this one that it would leave behind.
+    Newcomers(Option<Path>),
     /// What it removes has gone.
     WhoRemoved,
     /// It removes a directory, and no voter group knows the names in one.
     Gather,
     /// Whether that directory has an entry after this one.
     Entries(Option<Path>),
+}
+
+enum Verdict {
+    Ask(Question),
+    Send,
+    Forfeit,
 }
 
 pub(super) struct Reclaim {
@@ -71,7 +84,19 @@ fn parent_of(path: &Path) -> Option<Path> {
     path::ancestors(path.as_bytes()).find_map(|dir| Path::file(dir).ok())
 }
 
-/// Other renames find out for themselves what became of them.
+/// A rename's source or target.
+fn top_of(op: &Op, is_source: bool) -> Option<&Path> {
+    let side = op.edits.iter().filter(|edit| edit.change.departure().is_some() == is_source);
+    side.map(|edit| &edit.path).min()
+}
+
+/// Whether the departure takes all that is there.
+fn takes(departure: &Departure, stat: &Stat) -> bool {
+    let mut taken = departure.moved.through.iter().chain(&departure.moved.seen);
+    stat.lineage.born == Some(departure.began) && taken.any(|&key| Some(key) == stat.last)
+}
+
+/// Other renames find out for themselves what became of them, while their callers wait.
 pub(super) fn is_reclaimable(op: &Op) -> bool {
     op.locks.iter().any(|grant| grant.key.kind == LockKind::Name)
         && op.locks.iter().all(|grant| !grant.key.kind.is_on_file())
@@ -82,7 +107,11 @@ pub(super) fn is_reclaimable(op: &Op) -> bool {
 impl<W> Session<W> {
     /// Follows the refusal of a write for a lost lock. False if the refusal stands.
     pub(super) fn begin_reclaim(&mut self) -> bool {
-        let Some(op) = self.outbox.unsent().filter(|op| is_reclaimable(op) && op.seq > self.forfeited) else {
+        let is_orphan = |op: &Op| {
+            !self.outlasts_refusals && self.outbox.is_at_abandoned_rename() && op.edits.len() < limits::PATHS
+        };
+        let may_go_on = |op: &&Op| (is_reclaimable(op) || is_orphan(op)) && op.seq > self.forfeited;
+        let Some(op) = self.outbox.unsent().filter(may_go_on) else {
             return false;
         };
         let path = op.edits[0].path.clone();
@@ -92,7 +121,11 @@ impl<W> Session<W> {
             seq: op.seq,
             path,
             key: OrderKey { time: op.time, session: self.id },
-            question: if ends_of(op).is_some() { Question::Ends } else { Question::Name },
+            question: match ends_of(op) {
+                Some(_) => Question::Ends,
+                None if is_reclaimable(op) => Question::Name,
+                None => Question::GatherForRename,
+            },
             removes,
             lost: op.locks.clone(),
             regained: Vec::new(),
@@ -113,7 +146,21 @@ impl<W> Session<W> {
                 Some((call, grant)) => (call, Some(grant)),
                 None => return self.forfeited = reclaim.seq,
             },
-            (None, Question::Gather) => (Call::GatherUnheld, None),
+            (None, Question::Gather | Question::GatherForRename) => (Call::GatherUnheld, None),
+            (None, Question::Paths) => {
+                let Some(op) = self.outbox.get(reclaim.seq) else { return };
+                let paths = op.edits.iter().map(|edit| edit.path.clone());
+                let paths = paths.chain(top_of(op, false).and_then(parent_of)).collect();
+                (Call::Read { at: At::Latest, read: Read::Stat(paths) }, None)
+            }
+            (None, Question::Newcomers(after)) => {
+                let Some(dir) = self.outbox.get(reclaim.seq).and_then(|op| top_of(op, true)).cloned() else {
+                    return self.forfeited = reclaim.seq;
+                };
+                let (after, limit) = (after.clone(), limits::PATHS as u32);
+                let read = Read::List { dir, recursive: true, after, limit, detail: Detail::Stat };
+                (Call::Read { at: At::Latest, read }, None)
+            }
             (None, Question::Entries(after)) => {
                 let (dir, after) = (reclaim.path.clone(), after.clone());
                 let read = Read::List { dir, recursive: false, after, limit: 1, detail: Detail::Stat };
@@ -159,6 +206,18 @@ impl<W> Session<W> {
             (Ok(_), Some(_)) if reclaim.attempts < ATTEMPTS => {
                 self.reclaim = Some(Reclaim { attempts: reclaim.attempts + 1, due: now + ms(20), ..reclaim });
             }
+            (Ok(Response { value, .. }), None)
+                if matches!(
+                    reclaim.question,
+                    Question::GatherForRename | Question::Paths | Question::Newcomers(_)
+                ) =>
+            {
+                match self.judge_abandoned(&reclaim, value) {
+                    Verdict::Ask(question) => self.reclaim = Some(Reclaim { question, ..reclaim }),
+                    Verdict::Send => self.outbox.replace_grants(&reclaim.lost, &reclaim.regained),
+                    Verdict::Forfeit => self.forfeited = reclaim.seq,
+                }
+            }
             (Ok(Response { value: Value::Stats(found), .. }), None) if self.still_holds(&reclaim, found) => {
                 if reclaim.removes_dir() {
                     self.reclaim = Some(Reclaim { question: Question::Gather, ..reclaim })
@@ -202,20 +261,49 @@ impl<W> Session<W> {
         }
     }
 
+    fn may_replace(&self, reclaim: &Reclaim, target: &Stat) -> bool {
+        !target.is_dir() && target.last < Some(reclaim.key) && !self.locks.must_be_new(&reclaim.path)
+    }
+
+    /// It goes out again if it has taken effect, or if both trees are as it had found them.
+    fn judge_abandoned(&self, reclaim: &Reclaim, answer: &Value) -> Verdict {
+        let Some(Op { edits, .. }) = self.outbox.get(reclaim.seq) else { return Verdict::Forfeit };
+        let is_as_found = |(edit, found): (&Edit, &Option<Stat>)| match (edit.change.departure(), found) {
+            (Some(departure), Some(stat)) if departure.began == OrderKey::default() => stat.last.is_none(),
+            (Some(departure), found) => found.as_ref().is_some_and(|stat| takes(departure, stat)),
+            (None, Some(stat)) => edit.change.is_put() && self.may_replace(reclaim, stat),
+            (None, None) => edit.change.is_put() || edit.change.moved().is_some(),
+        };
+        match (&reclaim.question, answer) {
+            (Question::GatherForRename, _) => Verdict::Ask(Question::Paths),
+            (_, Value::Stats(found))
+                if found.iter().flatten().any(|it| it.lineage.born == Some(reclaim.key)) =>
+            {
+                Verdict::Send
+            }
+            (_, Value::Stats(found))
+                if edits.iter().zip(found).all(is_as_found)
+                    && found.iter().skip(edits.len()).all(Option::is_some) =>
+            {
+                Verdict::Ask(Question::Newcomers(None))
+            }
+            (_, Value::List(pages))
+                if let Ok(page) = pages.clone().merge()
+                    && page.items.iter().all(|file| edits.iter().any(|edit| edit.path == file.stat.path)) =>
+            {
+                page.until.map_or(Verdict::Send, |until| Verdict::Ask(Question::Newcomers(Some(until))))
+            }
+            _ => Verdict::Forfeit,
+        }
+    }
+
     /// Whether the rename has taken effect, or takes all that its source has and sorts after all that its target has.
     fn may_still_rename(&self, reclaim: &Reclaim, found: &[Option<Stat>]) -> bool {
         let departure = self.outbox.get(reclaim.seq).and_then(|op| ends_of(op)?.1.change.departure());
         let (Some(departure), [target, source, parent @ ..]) = (departure, found) else { return false };
-        let is_taken = |stat: &Stat| {
-            let mut taken = departure.moved.through.iter().chain(&departure.moved.seen);
-            stat.lineage.born == Some(departure.began) && taken.any(|&key| Some(key) == stat.last)
-        };
-        let is_replaced = |stat: &Stat| {
-            !stat.is_dir() && stat.last < Some(reclaim.key) && !self.locks.must_be_new(&reclaim.path)
-        };
         target.as_ref().is_some_and(|stat| stat.lineage.born == Some(reclaim.key))
-            || (source.as_ref().is_some_and(is_taken)
-                && target.as_ref().is_none_or(is_replaced)
+            || (source.as_ref().is_some_and(|stat| takes(departure, stat))
+                && target.as_ref().is_none_or(|stat| self.may_replace(reclaim, stat))
                 && parent.iter().all(Option::is_some))
     }
 }

@@ -419,6 +419,8 @@ pub struct Welcome {
     /// How often to renew leases.
     pub renewal: Duration,
     pub zone: ZoneId,
+    /// A site that leaves a zone and returns has another id there.
+    pub site: SiteId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

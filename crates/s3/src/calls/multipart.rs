@@ -126,7 +126,8 @@ pub async fn copy_part(
     ensure!(span.end <= size, InvalidRange, "the source has {size} bytes");
     let writer = bucket.writer(span.end - span.start).await?;
     let mut staged = writer.session.upload();
-    let digests = source.stage(&mut staged, span, algorithm).await?;
+    let source_mode = Some(source.object.stat.mode);
+    let digests = Digests { source_mode, ..source.stage(&mut staged, span, algorithm).await? };
     let last_modified = Some(slot.fill(&writer, staged, &digests).await?);
     let result = CopyPartResult { e_tag: digests.etag(), last_modified, ..Default::default() };
     reply(UploadPartCopyOutput {
