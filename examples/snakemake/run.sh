@@ -14,7 +14,7 @@ export EXAMPLE_DIR
 mkdir -p "$EXAMPLE_DIR"
 cd "$EXAMPLE_DIR"
 [ -z "$(ls -A)" ] || { echo "$EXAMPLE_DIR is not empty" >&2; exit 2; }
-mkdir local mount
+mkdir jobs local mount
 
 finish() {
     local code=$?
@@ -33,8 +33,9 @@ snakemake=(snakemake --snakefile "$here/Snakefile")
 # Snakemake itself runs at Arden, and hands each job to the site that its rule names.
 across_sites() {
     "$PLAIT" --config cluster/arden.toml run --flush --token-file token genomes mount -- \
-        "${snakemake[@]}" --directory mount --jobs 4 --seconds-between-status-checks 1 \
-        --executor cluster-generic --cluster-generic-submit-cmd "'$here/submit.sh' {resources.site}"
+        "${snakemake[@]}" --directory mount --jobs 4 --retries 2 --seconds-between-status-checks 1 \
+        --executor cluster-generic --cluster-generic-submit-cmd "'$here/submit.sh' {resources.site}" \
+        --cluster-generic-status-cmd "'$here/status.sh'"
     flock jobs.lock true
 }
 

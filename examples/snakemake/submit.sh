@@ -5,9 +5,12 @@ set -euo pipefail
 site=$1 script=$2 workdir=$PWD
 
 token=$(getfattr --only-values --name user.plait.token .)
+job=$(mktemp --directory "$EXAMPLE_DIR/jobs/XXXXXXXX")
 cd /
-flock --shared "$EXAMPLE_DIR/jobs.lock" unshare --map-root-user --mount \
-    sh -c 'mount -t tmpfs hides-the-submitters-mount "$0" && exec "$@"' "$workdir" \
-    "$PLAIT" --config "$EXAMPLE_DIR/cluster/$site.toml" run --after "$token" genomes "$workdir" -- "$script" \
-    >>"$EXAMPLE_DIR/jobs-$site.log" 2>&1 &
-echo $!
+{
+    flock --shared "$EXAMPLE_DIR/jobs.lock" unshare --map-root-user --mount \
+        sh -c 'mount -t tmpfs hides-the-submitters-mount "$0" && exec "$@"' "$workdir" \
+        "$PLAIT" --config "$EXAMPLE_DIR/cluster/$site.toml" run --after "$token" --token-file "$job/token" \
+        genomes "$workdir" -- "$script" && touch "$job/done" || touch "$job/failed"
+} >>"$EXAMPLE_DIR/jobs-$site.log" 2>&1 &
+basename "$job"

@@ -37,6 +37,10 @@ The put loses no file's bytes: the link's target is untouched, as after `rename`
 target are two files, which is no closer to a disk. To show the put at the target, that path's shard would have to know every link that leads to it, also through linked directories and
 from sites that it has not heard. The proof holds.
 
+**A third reader** found that the proof rests on its first step, which is the manual's promise and none of the five. The brief asks that writes go on in a partition, and a site that is only cut off has views.
+But one that also restarts has none, and one whose own network is split may have none on the writer's side. So a fix exists: always look, and fail where that is impossible. It gives up those writes, adds a read to each of the
+peak's 1.5 million a second, and makes programs that follow the released manual overwrite a link's target. So this is a choice among losses, and not an impossibility.
+
 What could be ended was the loss and the silence. History keeps the link or the directory, `plait restore` brings it back, and `plait conflicts` and the status now list the path.
 
 **Test.** `test_a_plain_write_over_a_link_or_a_directory_is_listed_and_can_be_undone`. `test_a_plain_write_spares_a_link_or_an_empty_directory` in `tests/test_known_issues.py` is still expected to fail.

@@ -1,4 +1,3 @@
-# xfail
 """The Snakemake example must finish or fail once a site is back that was cut off for over 30 s.
 
 It runs `examples/snakemake/run.sh`, which it looks for in the working directory and above this file.
