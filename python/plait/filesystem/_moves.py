@@ -39,11 +39,15 @@ class Moves(Writes):
     ) -> None:
         skips_missing = recursive if on_error is None else on_error != "raise"
         path1 = self._after_failed_writes(path1)
-        # A list's later items may copy what its earlier ones have made.
-        with self._at_one_cut() if is_one(path1) or is_one(path2) else self._as_one_call() as fs:
+        with self._as_one_call() as fs, contextlib.ExitStack() as one_cut:
+            if is_one(path1) or is_one(path2):
+                one_cut.enter_context(fs._at_one_cut())
             sources, targets = pair_up(fs, path1, fs, path2, recursive, maxdepth)
             if len(sources) != len(targets):
                 raise InvalidError(f"there are {len(sources)} sources and {len(targets)} targets")
+            # As with two lists, later items then copy what earlier ones have made.
+            if len(sources) > 1 and (replaced := fs._files_at(targets)) and replaced & fs._files_at(sources):
+                one_cut.close()
             for session, batch in fs._in_batches(targets, sources):
                 # A list is copied in its order, since its last name may say that the others are there.
                 if is_one(path1) and len(batch) > 1 and fs._copy_at_once(session, batch):
@@ -54,6 +58,16 @@ class Moves(Writes):
                     except FileNotFoundError:
                         if not skips_missing or fs.exists(pair.other):
                             raise
+
+    def _files_at(self, names: list[str]) -> set[tuple[str, str]]:
+        """The container and the path of each file that one of the names leads to."""
+        files: set[tuple[str, str]] = set()
+        for container, group in self._by_container(names).items():
+            # A name that is refused fails the copy in its turn.
+            with self._view(container) as view, contextlib.suppress(InvalidError, LinkError):
+                found = view._reader().small_files(_args.paths(group.values()), 0)
+                files |= {(container, it[0].path) for it in found if it and not it[0].is_dir}
+        return files
 
     def _after_failed_writes(self, names: Any) -> Any:
         """Gives `names` back once patterns would find what the session's failed writes leave."""
