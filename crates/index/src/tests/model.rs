@@ -434,12 +434,15 @@ impl Check<'_> {
     fn growth(&self, path: &str) {
         let (old, new) = (&self.old[path], &self.new[path]);
         let gains: Vec<_> = new.writes.iter().filter(|(key, _)| !old.writes.contains_key(key)).collect();
-        let is_overwritten = |gain: OrderKey| {
-            let fixed = |record: &&Written| {
-                !matches!(record.change.clone().split_file().0, Change::Append { .. }) && record.path == path
-            };
-            self.world.written.iter().filter(fixed).any(|r| r.key > gain && old.writes.contains_key(&r.key))
+        // Whether the first old write at a fixed offset above it empties the file, if there is one.
+        let is_erased = |gain: OrderKey| {
+            let above = |it: &&Written| it.path == path && it.key > gain && old.writes.contains_key(&it.key);
+            let changes =
+                self.world.written.iter().filter(above).map(|it| (it.key, it.change.clone().split_file().0));
+            let first = changes.filter(|(_, it)| !matches!(it, Change::Append { .. })).min_by_key(|it| it.0);
+            first.map(|(_, it)| matches!(it, Change::Rewrite | Change::Truncate { size: 0 }))
         };
+        let is_overwritten = |gain| is_erased(gain) == Some(false);
         // A write whose file began in a lost range is void, until a late write begins that file again.
         let was_void = |gain: OrderKey| {
             let in_since = |it: &Written| self.asker.since.iter().any(|cut| cut.contains(it.position));
@@ -450,6 +453,7 @@ impl Check<'_> {
             && old.writes.keys().all(|key| old.emptied.contains(key) == new.emptied.contains(key))
             && old.writes.keys().all(|key| new.writes.contains_key(key))
             && gains.iter().all(|(key, added)| added.is_some() && !is_overwritten(**key) && !was_void(**key));
+        let gains: Vec<_> = gains.into_iter().filter(|(key, _)| is_erased(**key).is_none()).collect();
         let expected =
             grew.then(|| gains.iter().flat_map(|(_, added)| added.iter().flatten().copied()).collect());
         let (gained, decided_by) = self.asker.growth(path);
