@@ -79,11 +79,6 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K152 | Anyone can dismiss or read another's lost writes | The client now refuses the dismissal. Nodes do not check it, and reading is unchanged |
 | K153 to K155, K169, K174, K175 | Needless errors, and bytes that stay | Not tried |
 
-## Unfinished fixes
-
-| Patch | State |
-| --- | --- |
-
 ## Found since by reading, with no test
 
 - A follower that is busy skips a file which was rewritten or deleted between two of its looks.
