@@ -92,5 +92,5 @@ def test_a_name_that_is_not_utf_8_fails_only_the_page_that_would_have_it(s3_clus
     assert listed(Delimiter="/") == ["a", "z"]
     assert (listed(MaxKeys=1), listed(StartAfter="p"), listed(Prefix="z")) == (["a"], ["z"], ["z"])
     assert bucket.list_objects_v2(MaxKeys=1)["IsTruncated"]
-    with pytest.raises(ClientError, match="odd/caf.* is not UTF-8"):
+    with pytest.raises(ClientError, match=r"odd/caf.* is not UTF-8"):
         listed()
