@@ -21,6 +21,7 @@ run("plait", "admin", "apply", CLUSTER, "--wait", check=True)
 files, only_there = {}, []
 while not only_there:
     assert len(files) < 300, "the added machines take no writes"
+    time.sleep(0.1)  # After one slow sync, a lane stays with another partner for 10 s.
     name = f"results/{len(files)}"
     files[name] = os.urandom(1000)
     with at() as s:
