@@ -23,7 +23,7 @@ A name is a test that is expected to fail. Unless a row says otherwise, no fix o
 | W12 | Appends and truncation work on any file. | **Open** for hard links. `python_truncates_a_hard_link` |
 | W13, D17 | Every release's data opens unchanged. | **Open** for a few files of 0.7.0 or earlier, whose records do not say which release wrote them, and for limits under 64 KiB. No marked test. |
 | W14, D43 | `retire` loses nothing, and flushed data survives it. | **Open** where only filling sites are left, and with `--let-in`. No marked test. |
-| W16, W19, D2, D19, D42 | Local writes go on in a partition. | **Open** once most of the site has restarted. Restored disks now wait in more cases, since they used to deny flushed files. `files_are_saved_at_a_site_that_restarts_in_a_partition` |
+| W16, W19, D2, D19, D42 | Local writes go on in a partition. | **Open** once most of the site has restarted. Restored disks now wait in more cases and can refuse plain writes, since they used to deny flushed files and lose writes. `files_are_saved_at_a_site_that_restarts_in_a_partition` |
 | W17, D27 | A growing file shows no zeros. | **Open** for `sendfile`. `the_pages_of_a_file_that_grows_show_no_zeros` |
 | W18 | Deletes and renames always work at a quota, and one node counts exactly. | **Open.** `a_refused_write_stops_no_rename_in_its_mount`, `files_that_appends_make_stay_within_the_quota` |
 | W20, D27 | `tail -f` works from any site. | **Open** after a late append. It used to go on with wrong bytes, which was worse. `a_mounts_reader_goes_on_after_a_late_append` |
