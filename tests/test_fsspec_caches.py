@@ -5,6 +5,7 @@ import gzip
 import fsspec
 import plait
 import pytest
+from fsspec.core import OpenFile, OpenFiles
 
 WHOLE = ["simplecache", "filecache"]
 any_cache = pytest.mark.parametrize("kind", [*WHOLE, "blockcache"])
@@ -136,3 +137,30 @@ def test_the_transaction_of_any_layer_holds_files_back(fs, kinds, container):
             transaction.complete(commit)
             assert [read(fs, f"{container}/{number}/{mode}") for mode in modes] == wanted
             assert [read(top, f"{number}/{mode}") for mode in modes] == wanted
+
+
+@any_cache
+def test_a_transaction_saves_its_last_write_whatever_it_reads(fs, cache, container):
+    names = [f"{container}/{name}" for name in ("piped", "again", "listed")]
+    fs.pipe(dict.fromkeys(names, b"old"))
+    with cache.transaction:
+        cache.pipe(dict.fromkeys(names, b"first"))
+        cache.write_bytes(names[1], b"second")
+        listed = OpenFile(cache, names[2], "wb")
+        with OpenFiles([listed], mode="wb", fs=cache if hasattr(type(cache), "open_many") else fs) as files:
+            files[0].write(b"third")
+        for name in names:
+            read(cache, name)
+            assert read(fs, name) == b"old"
+    for reader in fs, cache:
+        assert [read(reader, name) for name in names] == [b"first", b"second", b"third"]
+
+
+@pytest.mark.filterwarnings("ignore:the write to")
+def test_a_wrappers_rollback_spares_other_users_of_the_file_system(fs, container):
+    wrapper = fsspec.filesystem("dir", path=container, fs=fs)
+    transaction = wrapper.start_transaction()
+    wrapper.pipe("held", b"new")
+    fs.pipe(f"{container}/other", b"new")
+    transaction.complete(commit=False)
+    assert fs.find(container) == [f"{container}/other"]

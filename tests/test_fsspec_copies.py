@@ -66,3 +66,11 @@ def test_a_copy_of_a_fifo_is_one(fs, cluster, container, tmp_path, suffix):
     cluster.run("arden", "cp", "-r", tmp_path, f"plait://{container}/tree")
     fs.copy(f"{container}/tree", f"{container}{suffix}/copy", recursive=True)
     assert fs.session(container + suffix).stat("copy/fifo").kind == "fifo"
+
+
+def test_a_single_copy_refuses_a_file_that_a_directory_hides(cluster, container, tmp_path):
+    fs = fsspec.filesystem("plait", config=str(cluster.config("arden")))
+    fs.session(container).put_many({"a": b"file", "a/b": b"below"}.items())
+    for copy, target in (fs.cp_file, f"{container}/copy"), (fs.get_file, str(tmp_path / "copy")):
+        with pytest.raises(ValueError, match="both a file and a directory"):
+            copy(f"{container}/a", target)

@@ -15,6 +15,9 @@ Other transactions were saved in part too:
 - A cache's files were uploaded one by one, with no check of their paths. The new test also showed that such an upload waited for its own transaction's claim until it timed out.
   Each now becomes an ordinary file of the transaction before anything is checked.
 
+The first form of this lost data in two new ways, which an independent test found. A read through `filecache::` downloaded the old version over a file that was held back, so that file is now moved aside first.
+And a `DirFileSystem` used the transaction of the file system below it, which fsspec shares, so its rollback dropped other code's writes. It now has its own, and writes through a stand-in.
+
 **Cost.** Such a program must make its changes through one open file.
 
 **Test.** The case of this name, and `tests/test_fsspec_caches.py`.

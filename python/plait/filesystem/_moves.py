@@ -92,6 +92,7 @@ class Moves(Writes):
         with self._view(self._split(path1)[0]) as view:
             stat = view.stat(src, follow_symlinks=True)
             if stat.is_dir:
+                self._refuse_hidden([path1])
                 return self.makedirs(path2, exist_ok=True)
             if source is target:
                 target._link.connection().copy_as_new(view._reader(), _args.path(stat.path), _args.path(dst))

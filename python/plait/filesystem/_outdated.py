@@ -16,7 +16,7 @@ from fsspec.implementations import cached
 
 from .._forks import Lock
 from ._base import is_ours
-from ._layers import layers
+from ._layers import WRITES, in_transaction, joining, layers
 from ._patterns import is_one
 from ._sessions import above_all
 
@@ -90,7 +90,9 @@ def _current(cache: Any, names: Iterable[str]) -> Iterator[None]:
     with contextlib.ExitStack() as holding:
         for copy in sorted(copies):
             holding.enter_context(locked(copy))
-            if is_outdated(copies[copy], copy):
+            # `filecache` has no record of a writer's copy, and would download over it.
+            is_at_risk = copy in writers and not isinstance(cache, cached.SimpleCacheFileSystem)
+            if is_at_risk or is_outdated(copies[copy], copy):
                 drop(copy)
                 note_current(copy)
         yield
@@ -114,14 +116,25 @@ def _noting(cache: Any, method: Callable[..., Any], name: str) -> Callable[..., 
         for number, keyword in _CHANGING[name]:
             given = args[number] if number < len(args) else options.get(keyword, ())
             names += [given] if is_one(given) else given
-        # In its transaction, a cache writes the copy itself.
-        if cache._intrans and name.startswith("pipe"):
-            names = []
+
+        def outdate_all() -> None:
+            for changed in names:
+                outdate(cache, changed)
+
+        if name in WRITES and (holder := in_transaction(cache)):
+            if holder is cache and name.startswith("pipe"):  # It opens each file through the cache.
+                return method(*args, **options)
+            files = holder.transaction.files
+            count = len(files)
+            try:
+                return getattr(joining(cache.fs, holder.transaction), name)(*args, **options)
+            finally:
+                for file in itertools.islice(files, count, None):
+                    file.after_change = outdate_all
         try:
             return method(*args, **options)
         finally:
-            for changed in names:
-                outdate(cache, changed)
+            outdate_all()
 
     return change
 

@@ -166,6 +166,8 @@ class Reads(Listings):
                 container, path = fs._split(rpath)
                 with fs._view(container) as view:
                     _download(view, path, None, lpath, callback)
+                if os.path.isdir(lpath):
+                    fs._refuse_hidden([rpath])
 
 
 def _download(

@@ -7,7 +7,7 @@ from fsspec.implementations import cached
 
 from ..errors import InvalidError
 from ._base import Base, is_ours
-from ._layers import layers
+from ._layers import in_transaction, layers
 from ._outdated import outdate
 
 
@@ -15,16 +15,11 @@ def _depends_on_file(mode: str) -> bool:
     return mode[0] in "ax" or (mode[0] == "r" and "+" in mode)
 
 
-def _in_transaction(cache: Any, path: str) -> Any:
-    """The highest layer that is in one, if any."""
-    return next((fs for fs, _ in layers(cache, path) if fs._intrans), None)
-
-
 def _open_below(cache: Any, path: str, mode: str, **options: Any) -> Any:
     below, name = layers(cache, path)[-1]
     if not isinstance(below, Base):
         raise InvalidError(f"the mode {mode!r} is not supported through a cache over {type(below).__name__}")
-    if _in_transaction(cache, path):
+    if in_transaction(cache):
         # An update would join the transaction of the lowest layer.
         options["autocommit"] = mode[0] == "r"
     file = below._open(name, mode, **options)
@@ -43,7 +38,7 @@ def guard_cached_updates() -> None:
                 return open_plainly(self, path, mode, **options)
             is_direct = _depends_on_file(mode) or not isinstance(self, whole)
             file = (_open_below if is_direct else open_plainly)(self, path, mode, **options)
-            if holder := _in_transaction(self, path):
+            if holder := in_transaction(self):
                 file.autocommit = False
                 if mode[0] == "r" or holder is not self:  # fsspec lists all others.
                     holder.transaction.files.append(file)
@@ -54,7 +49,7 @@ def guard_cached_updates() -> None:
     open_many, commit_many = whole.open_many, whole.commit_many
 
     def open_each(self: Any, files: Any, **options: Any) -> Any:
-        if not (is_ours(self) and _depends_on_file(files.mode)):
+        if not (is_ours(self) and (_depends_on_file(files.mode) or in_transaction(self))):
             return open_many(self, files, **options)
         # The list then closes them, as it does without a cache.
         with contextlib.ExitStack() as on_failure:
@@ -63,7 +58,8 @@ def guard_cached_updates() -> None:
         return opened
 
     def commit_copies(self: Any, files: list[Any]) -> None:
-        if not is_ours(self) or all(isinstance(file, cached.LocalTempFile) for file in files):
+        are_copies = all(isinstance(file, cached.LocalTempFile) for file in files)
+        if not is_ours(self) or (are_copies and not in_transaction(self)):
             commit_many(self, files)
 
     guard(cached.CachingFileSystem)
