@@ -8,6 +8,6 @@ It failed in 3 of 3 runs, and in none of 3 with the writes before the transactio
 
 **Cause.** `pass_transactions_on` gives a `DirFileSystem` the transaction of the file system below, and fsspec gives that instance to all who ask for one in the same thread.
 
-**Fix.** Open. Not tried. Make the file system below with `skip_instance_cache=True`, one for each `DirFileSystem`.
+**Fix.** A `DirFileSystem` has a transaction of its own, which only its own writes join.
 
 **Test.** `tests/faults/saving/a_folders_rollback_spares_writes_outside_it.py`.

@@ -9,6 +9,6 @@ It failed in 3 of 3 runs, and in none of 3 without the read. 0.12.0 saves the tr
 **Cause.** The writer's local file has the name of the cache's copy. `filecache::` has no entry for that yet, so the read downloads the old file over it. The upload then goes by that name.
 Transactions met this once they began to hold their files back.
 
-**Fix.** Open. Not tried. Read the name before you write it or after it is saved, or use `simplecache::`.
+**Fix.** A read first moves an unsaved writer's local file aside.
 
 **Test.** `tests/faults/saving/a_read_through_filecache_spares_an_unsaved_file.py`.

@@ -1,4 +1,3 @@
-# xfail
 """One thread has a transaction on a `DirFileSystem`, and rolls it back. Meanwhile another saves files elsewhere, by a URL and
 through a second `DirFileSystem`. Those that returned must be at the site. In the control they come before the transaction."""
 

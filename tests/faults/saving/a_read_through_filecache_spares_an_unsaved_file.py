@@ -1,4 +1,3 @@
-# xfail
 """A program replaces a file through `filecache::`, and reads that name before the new bytes are saved: in a transaction, or
 while the file is open. Unless a call fails, the site must then have the new bytes. The control reads afterwards."""
 
