@@ -5,6 +5,7 @@ arrived. Nothing that was synced is touched. After the restart the site must bec
 nothing as missing, and free deleted data. In the control the last page is the missing one. Needs strace,
 which holds the syncs."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -21,7 +22,11 @@ with at() as s:
 
 
 def sizes(node):
-    return {path: path.stat().st_size for path in (CLUSTER / node / "data/lanes").glob("*/*.seg")}
+    """By each segment's lane and start. The rest of its name is a mark that each node moves by itself."""
+    while True:
+        with contextlib.suppress(FileNotFoundError):
+            paths = (CLUSTER / node / "data/lanes").glob("*/*.seg")
+            return {path.with_name(path.name.split("-")[0]): path.stat().st_size for path in paths}
 
 
 def write():
@@ -73,7 +78,8 @@ check(
     len({path.parts[-2:] for path, _ in unsynced.values()}) == 1,
     unsynced,
 )
-for path, _ in unsynced.values():
+for segment, _ in unsynced.values():
+    (path,) = segment.parent.glob(f"{segment.name}-*.seg")
     page = path.stat().st_size // PAGE if "control" in sys.argv else start // PAGE + 1
     with open(path, "r+b") as file:
         os.pwrite(file.fileno(), bytes(PAGE), page * PAGE)
