@@ -1,6 +1,5 @@
 //! Two sites put one path. The oracle decides whether that must be listed as a conflict, or must not.
 
-use plait_protocol::wire::peer::Message;
 use plait_sim::node;
 
 use crate::restarts::restart_site;
@@ -29,12 +28,13 @@ fn a_put_has_no_conflict_with_the_last_write_that_its_site_has_seen() {
 }
 
 #[test]
-fn it_has_one_with_a_write_that_has_arrived_and_does_not_show() {
+fn it_has_one_with_a_write_that_its_site_holds_back() {
     unsettled_case(&[SITE; 2], async |sim| {
-        sim.world().lose(|_, to, it| {
-            to.site == ABROAD.site && matches!(it, Message::Feed(_) | Message::ScannedEntries(_))
-        });
-        publish(sim, HOME, "f", "earlier").await;
+        stop_shipping(sim, |lane| lane.author() == node(0, 1));
+        publish(sim, node(0, 1), "cause", "unshipped").await;
+        let client = open(sim, HOME).await;
+        sees(sim, &client, "cause", "unshipped").await;
+        client.put("f", "earlier").await.unwrap();
         sim.sleep(ms(1000)).await;
         put_abroad_and_check(sim).await;
     });

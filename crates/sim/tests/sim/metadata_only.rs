@@ -7,7 +7,6 @@ use std::rc::Rc;
 use plait_model::SiteId;
 use plait_model::status::inventory;
 use plait_protocol::wire::peer::Message;
-use plait_protocol::wire::round::ToVoter;
 use plait_protocol::wire::sweep::{Refill, Sweep};
 use plait_sim::{Conditions, Crash, Fullness, node, noise};
 
@@ -528,18 +527,23 @@ fn a_flushed_file_outlasts_a_declaration_that_its_cutter_hears_first() {
 
 #[test]
 fn no_copy_is_short_of_lost_bytes_while_one_holder_is_late_to_sweep() {
-    case(&[BRIEF, Shape { retention: BRIEF.retention, ..Shape::of(2) }], async |sim| {
+    case(&[Shape { nodes: 4, shards: 1, ..BRIEF }; 2], async |sim| {
         let client = flush_and_fill(sim).await;
-        client.put("g", "never came").await.unwrap();
+        for number in 0..4 {
+            publish(sim, node(LARGE.0, number), &format!("g{number}"), "never came").await;
+        }
         lose_the_large_site(sim, client).await;
         fill(sim, SMALL.0, Fullness::Roomy);
         sim.sleep(SOON).await;
-        assert!(sim.status_of(SMALL).await.unwrap().gone_bytes > 0);
-        // Only the cutter's node goes by the floor that passes the delete.
-        sim.world().lose(|_, _, it| matches!(it, Message::ToVoter(ToVoter::Revise { .. })));
-        floor::delete(sim, node(SMALL.0, 0), "g").await;
+        // This holder has no replica of its own to ask.
+        sim.world()
+            .lose(|_, to, it| to == node(SMALL.0, 3) && matches!(it, Message::Sweep(Sweep::Answer { .. })));
+        for number in 0..4 {
+            floor::delete(sim, node(SMALL.0, 0), &format!("g{number}")).await;
+        }
         sim.sleep(AGES).await;
         let status = sim.status_of(SMALL).await.unwrap();
-        assert!(status.gone_bytes > 0 && status.short_of_copies_bytes == 0, "{status:?}");
+        assert!(status.gone_bytes > 0, "the holder has swept");
+        assert_eq!(status.short_of_copies_bytes, 0);
     });
 }
