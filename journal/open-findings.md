@@ -50,7 +50,9 @@ Each range was new when it ran. [Earlier runs](simulation.md#runs-up-to-0120) ha
 | --- | --- | ---: |
 | `79f33035` | 20,000 from 9,200,000 | 44 |
 | Shortly before `7c119fa5` | 4,000 from 20,000,000 | 1, the oracle's |
-| Shortly before `cdeb8964` | 800 from 22,000,000 | 2 |
+| Shortly before `cdeb8964` | 800 from 22,000,000 | 2, since fixed |
+| `ff6077c6` | 1,200 from 31,000,000 | 1, [since fixed](bugs/seeds/a_write_that_only_a_lost_sites_unshipped_put_would_void_is_freed.md) |
+| `ff6077c6` | 1,200 from 2,031,000,000, which harm no disk | 0 |
 
 These are left.
 
