@@ -107,7 +107,16 @@ fn a_flushed_file_outlasts_renames_of_a_replacement_whose_bytes_never_came() {
 
 #[test]
 fn an_append_after_a_declaration_keeps_the_restored_file() {
-    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+    append_after_a_declaration(false);
+}
+
+#[test]
+fn an_append_before_a_declarations_first_round_keeps_the_restored_file() {
+    append_after_a_declaration(true);
+}
+
+fn append_after_a_declaration(is_prompt: bool) {
+    case(&[BRIEF, BRIEF, BRIEF], async move |sim| {
         let fast = SiteId(2);
         let client = open(sim, node(0, 0)).await;
         client.put("f", "flushed").await.unwrap();
@@ -128,11 +137,33 @@ fn an_append_after_a_declaration_keeps_the_restored_file() {
         nodes.iter().for_each(|&node| sim.world().change(node, |it| it.skew = 3_600_000_000_000));
         sim.sleep(SOON).await;
         publish(sim, node(2, 0), "other", "").await;
-        sim.declare_lost(&sim.status_of(SMALL).await.unwrap()).await;
-        sim.sleep(AGES).await;
-        let client = open(sim, node(1, 0)).await;
-        assert_eq!(text(&client, "f").await.unwrap(), "flushed");
-        client.write("f", append(" and more")).await.unwrap();
+        let declare = async { sim.declare_lost(&sim.status_of(SMALL).await.unwrap()).await };
+        let append_at_once = async {
+            let client = open(sim, node(1, 0)).await;
+            let has_spread = std::rc::Rc::new(std::cell::Cell::new(false));
+            let is_declared = has_spread.clone();
+            let no_rounds = sim.world().lose(move |from, to, it| {
+                let spreads = [from, to].contains(&node(1, 0))
+                    && matches!(it, Message::Topology(new) if !new.topology.lost.is_empty());
+                has_spread.set(has_spread.get() || spreads);
+                is_prompt && has_spread.get() && to.site == SMALL && matches!(it, Message::ToCutter(_))
+            });
+            while is_prompt && !is_declared.get() {
+                sim.sleep(ms(1)).await;
+            }
+            sim.sleep(ms(10)).await;
+            assert_eq!(text(&client, "f").await.unwrap(), "flushed");
+            client.write("f", append(" and more")).await.unwrap();
+            sim.world().heal([no_rounds]);
+            client
+        };
+        let client = if is_prompt {
+            futures::future::join(append_at_once, declare).await.0
+        } else {
+            declare.await;
+            sim.sleep(AGES).await;
+            append_at_once.await
+        };
         sim.world().heal(apart);
         assert_eq!(text(&client, "f").await.unwrap(), "flushed and more");
     });
