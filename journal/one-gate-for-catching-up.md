@@ -14,7 +14,8 @@ An answer now says how far its teller has got: caught up, waiting, or waiting on
 | Count only tellers that have caught up | Two sites that lost power together could not recover each other. |
 | **A site with data goes on at once after a teller that has caught up. Otherwise the rest get 3 s. An empty site also waits for each that it hears.** | Chosen. |
 
-In a placement, empty tellers alone are not enough for an empty site while a site is silent. In the default zone they are: two wiped sites beside a dead third look just like a new cluster whose third site is not installed yet.
+Empty tellers alone are not enough for an empty site while a site is silent. Two wiped sites beside a dead third look just like a new cluster whose third site is not installed yet.
+At first both served, and the wiped ones denied flushed files. Now both wait, and the new cluster needs a `vouch`.
 **A wrong guess** was that a version above 1 tells those apart. A new cluster whose topology had been edited once then served nothing until all its sites ran.
 
 ## What a vouch replaces

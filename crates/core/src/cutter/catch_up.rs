@@ -51,8 +51,8 @@ impl Question {
         if silent.peek().is_none() {
             return true;
         }
-        // Sites that start for the first time have nothing but each other.
-        let has_a_teller = self.best > Teller::Empty || !has_begun(cx);
+        // Wiped sites look just like new ones, and the silent one may have all the data.
+        let has_a_teller = self.best > Teller::Empty;
         let has_waited = cx.now() > self.since + ANSWERS_COME_IN;
         !self.answers.is_empty()
             && match is_empty {
