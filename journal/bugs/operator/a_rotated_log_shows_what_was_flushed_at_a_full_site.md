@@ -11,7 +11,7 @@ at an earlier path. The new put names the stored blocks, and a full site takes i
 
 **Rejected on paper.** A snapshot of the last whole cut: the floor has long passed that. Having the index make the name, as for a late file: no replica could answer between a declaration and a pass over all its rows.
 
-**Cost.** The command reads the index of each container, twice if it finds a rename. A partly lost upload gets such a file too, since a copy's put looks the same.
+**Cost.** The command reads the index of each container, twice if it finds a rename. Each 4,096 pieces of a salvaged file take a pass over all of them. A partly lost upload gets such a file too, since a copy's put looks the same.
 
 **What is left.** If the command is killed after the declaration, or the site serves no reads then, only `plait lost` has the bytes. So it is for the later parts of a file of over a million pieces.
 

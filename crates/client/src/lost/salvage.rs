@@ -10,28 +10,29 @@ use plait_model::{Attrs, Change, Path, Piece, late};
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::{Edit, Value};
 
-use super::{LostWrite, LostWrites, ask};
+use super::{LostWrites, ask};
 use crate::port::unexpected;
 use crate::{Result, Session};
 
 impl LostWrites {
-    /// `None` if the view no longer needs its bytes.
-    async fn layout(&self, write: &LostWrite) -> Result<Option<File>> {
-        let from = async |offset| {
-            let query = LostQuery::Layout { record: write.record.clone(), group: write.group, offset };
-            match ask(&self.reader, &self.view, query).await? {
-                Value::Layout(file) => Ok(file.map(|file| *file)),
-                _ => Err(unexpected()),
-            }
-        };
-        let Some(mut file) = from(0).await? else { return Ok(None) };
+    /// The first pieces from `offset` on. `None` if the view no longer needs its bytes.
+    async fn layout(&self, record: &Path, group: Group, offset: u64) -> Result<Option<File>> {
+        match ask(&self.reader, &self.view, LostQuery::Layout { record: record.clone(), group, offset })
+            .await?
+        {
+            Value::Layout(file) => Ok(file.map(|file| *file)),
+            _ => Err(unexpected()),
+        }
+    }
+
+    async fn whole_layout(&self, mut file: File, group: Group) -> Result<File> {
         while Piece::total_size(&file.pieces) < file.stat.size {
-            let more = from(Piece::total_size(&file.pieces)).await?;
+            let more = self.layout(&file.stat.path, group, Piece::total_size(&file.pieces)).await?;
             let more = more.filter(|it| !it.pieces.is_empty()).ok_or_else(unexpected)?;
             file.pieces.extend(more.pieces);
             file.vouchers.extend(more.vouchers);
         }
-        Ok(Some(file))
+        Ok(file)
     }
 
     /// Leaves out the renamed files that are back at an earlier path.
@@ -66,18 +67,21 @@ impl Session {
     /// copied, so an administrator can do it at a full site.
     pub async fn salvage(&self) -> Result<Vec<Path>> {
         let (mut lost, mut files) = (self.lost_in_its_zone().await?, BTreeMap::new());
+        let mut groups = BTreeMap::new();
         while let page @ [_, ..] = &lost.next_page().await?[..] {
             for write in page.iter().filter(|it| it.form == Form::File && !salvaged::is_path(&it.record)) {
                 let Group::Partial(key) = write.group else { continue };
                 let path = salvaged::path(self.container().as_str(), &write.record, key.time);
                 if lost.reader.layout(path.clone()).await?.is_none() {
-                    files.extend(lost.layout(write).await?.map(|file| (path, file)));
+                    groups.insert(path.clone(), write.group);
+                    files.extend(lost.layout(&write.record, write.group, 0).await?.map(|file| (path, file)));
                 }
             }
         }
         lost.omit_restored(&mut files).await?;
         let paths = files.keys().cloned().collect();
-        for (path, File { pieces, vouchers, .. }) in files {
+        for (path, file) in files {
+            let File { pieces, vouchers, .. } = lost.whole_layout(file, groups[&path]).await?;
             let change = Change::Put { attrs: Attrs { mode: Some(late::MODE), ..Attrs::default() }, pieces };
             let (edits, lease) = (vec![Edit { path, change }], lost.reader.lease.clone());
             self.queue(Draft { edits, vouchers, lease, ..Draft::default() }).await?.await?;
