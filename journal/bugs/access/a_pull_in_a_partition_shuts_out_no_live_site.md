@@ -8,6 +8,6 @@ It showed in 2 of 2 runs, in neither of 2 without the pull, and not in one run o
 
 **Cause.** `after_pull` takes a site for dropped if the sites that answered lack it, even if others were silent. It came with [the fix for dropped sites](a_dropped_sites_nodes_cannot_join.md).
 
-**Fix.** Open. Not tried. After `grow`, run `pull` only while every site answers.
+**Fix.** `pull` revokes only if every site has answered, and otherwise says to run it again.
 
 **Test.** `tests/faults/access/a_pull_in_a_partition_shuts_out_no_live_site.py`.

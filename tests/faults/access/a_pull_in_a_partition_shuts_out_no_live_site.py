@@ -1,4 +1,3 @@
-# xfail
 """Dunmore is added to the directory, and a second operator takes a copy of that to install and apply it. Arden is out of reach
 meanwhile. The first operator, who reaches only Arden, runs `pull`. Once the sites meet, Dunmore must still be part of the cluster, and
 what it has acknowledged must reach Brisk. With `control`, nobody pulls."""

@@ -152,8 +152,8 @@ fn list(deployment: &Deployment) -> Result<()> {
 }
 
 /// Lets the directory issue credentials to the names that another has revoked, and revokes the keys of the sites that
-/// it has dropped. Their nodes would otherwise join by themselves.
-pub async fn after_pull(dir: &Path) -> Result<()> {
+/// it has dropped. Their nodes would otherwise join by themselves. A site that is silent may have taken them.
+pub async fn after_pull(dir: &Path, has_heard_all: bool) -> Result<()> {
     let everyone = Everyone::open(dir)?;
     let dropped = everyone.deployment.note_applied()?;
     let mut register = everyone.deployment.register()?;
@@ -162,7 +162,11 @@ pub async fn after_pull(dir: &Path) -> Result<()> {
     if register.revoked_names != before {
         register.save()?;
     }
-    if !dropped.is_empty() {
+    if !dropped.is_empty() && !has_heard_all {
+        eprintln!(
+            "plait: a dropped site can still join: run `plait admin pull` again when every site answers"
+        );
+    } else if !dropped.is_empty() {
         register.revoked_keys.extend(dropped);
         register.save()?;
         for site in std::mem::take(&mut register.unapplied_sites).keys() {

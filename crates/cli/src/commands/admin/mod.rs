@@ -191,8 +191,11 @@ impl Command {
             Self::History(command) => command.run().await,
             Self::Keys(command) => command.run().await,
             Self::Pull { place } => {
-                pull(Cluster::open(&place.dir).await?)?;
-                access::after_pull(&place.dir).await
+                let cluster = Cluster::open(&place.dir).await?;
+                let has_heard_all =
+                    cluster.running().live_sites().all(|it| cluster.session(&it.name).is_ok());
+                pull(cluster)?;
+                access::after_pull(&place.dir, has_heard_all).await
             }
             Self::Drain { node, wait } => {
                 nodes::drain(Cluster::resume(&node.place.dir).await?, &node.name, &wait).await
