@@ -229,14 +229,22 @@ fn a_rename_that_is_held_up_past_its_claim_succeeds_only_if_nobody_came_between(
                     }
                 };
                 let outcome = held_up(sim, (from, to), true, taking).await;
-                assert_eq!(outcome.is_ok(), rival == "none", "{from} against {rival}: {outcome:?}");
+                // A directory's rename is planned again, without what the rival took.
+                assert_eq!(
+                    outcome.is_ok(),
+                    rival == "none" || from == "d",
+                    "{from} against {rival}: {outcome:?}"
+                );
+                sim.settle().await;
+                let moved = read(sim, node(0, 1), if from == "d" { "late/task" } else { to }).await;
+                assert_eq!(moved.is_some(), rival == "none", "{from} against {rival}");
             });
         }
     }
 }
 
 #[test]
-fn a_rename_that_is_held_up_past_its_claim_fails_if_its_target_was_created() {
+fn a_rename_that_is_held_up_past_its_claim_comes_after_the_creation_of_its_target() {
     case(&[THREE], async |sim| {
         publish(sim, node(0, 0), "task", "data").await;
         let other = open(sim, node(0, 1)).await;
@@ -245,7 +253,10 @@ fn a_rename_that_is_held_up_past_its_claim_fails_if_its_target_was_created() {
             other.put("late", "theirs").await.unwrap();
             claim.release().await.unwrap();
         };
-        assert!(matches!(held_up(sim, ("task", "late"), true, creating).await, Err(Error::Unavailable(_))));
+        assert_eq!(held_up(sim, ("task", "late"), true, creating).await, Ok(()));
+        sim.settle().await;
+        assert_eq!(read(sim, node(0, 1), "late").await.as_deref(), Some("data"));
+        assert_eq!(read(sim, node(0, 1), "task").await, None);
     });
 }
 
