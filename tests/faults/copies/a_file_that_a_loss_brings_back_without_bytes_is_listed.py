@@ -33,19 +33,32 @@ def holders():
     return {node["name"]: node["held_bytes"] for node in at().status()["nodes"]}
 
 
-put_through(0, first)
-put_through(2, b"second")
-began = now()
-while not CONTROL and max(holders().values()) > 1 << 20:
-    assert now() < began + 90, "the first version was not freed"
-    time.sleep(1)
-time.sleep(3)
+def disks_with(data):
+    files = [(node.name, file) for node in CLUSTER.glob("arden-*") for file in node.glob("data/lanes/*/*")]
+    return {node for node, file in files if attempt(lambda: data in file.read_bytes()) is True}
+
+
+# On a busy machine a session moves, or a third node stands in for a slow partner.
+for _ in range(10):
+    second = os.urandom(16)
+    put_through(0, first)
+    put_through(2, second)
+    began = now()
+    while not CONTROL and max(holders().values()) > 1 << 20:
+        assert now() < began + 90, "the first version was not freed"
+        time.sleep(1)
+    time.sleep(3)
+    disks = disks_with(second)
+    if is_apart := len(disks) == 2 and "arden-0" not in disks:
+        break
+    print("the replacement is on", disks)
+check("only two disks have the replacement (control)", is_apart, disks)
 print(holders())
 
-kill("arden-2", "arden-3")
-for node in ("arden-2", "arden-3"):
+kill(*disks)
+for node in disks:
     shutil.rmtree(CLUSTER / node / "data")
-start("arden-2", "arden-3")
+start(*disks)
 declared, last = 0, now()
 while now() < last + 30:
     status = at().status()
@@ -61,7 +74,7 @@ seen = attempt(lambda: at(timeout=20).get("f"))
 status, health = at().status(), run("plait", "health", "--strict")
 check(
     "the file",
-    seen in (first, b"second") or isinstance(seen, (plait.LostError, plait.NotFoundError)),
+    seen in (first, second) or isinstance(seen, (plait.LostError, plait.NotFoundError)),
     f"{'its first version' if seen == first else repr(seen)}, caught up: {status['caught_up']}, "
     f"missing: {status['missing']}, health: {health.stdout}{health.stderr}",
 )
