@@ -57,7 +57,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K49 | A marker follows a dropped append | Not reproduced. One half was changed by reading, and the other not tried |
 | K51 | A mount misses that its writes were void | Did not happen in 318 races |
 | K53, K59, K66 | A partial cached file, a skipped log, a file under a directory's name | Fixed |
-| K56, K57 | A held-up rename takes effect late | Fixed while its node is in reach; open otherwise |
+| K56, K57 | A held-up rename takes effect late | Fixed, unless its node and that one's partner both fail |
 | K138 | A suspended mount misses a `close` | Fixed, unless a hypervisor hides the pause |
 | K139, K140, K143, K173 | A mount's stale answers after a put, a false `vouch` or an emptied directory | Not tried |
 | K141 | Mappings are in no order | Open; [argued](bugs/mount/what_the_kernel_does_not_tell.md) |

@@ -19,7 +19,7 @@ A name is a test that is expected to fail. Unless a row says otherwise, no fix o
 | W7 | A dropped file is not saved. | **Open** at a free path. `a_dropped_file_is_not_saved_at_a_new_path` |
 | W8 | A failed writer leaves the old file. | Restored for `sys.exit(1)`. **Open** for the others, such as `a_failed_duckdb_copy_leaves_the_old_file`. |
 | W9 | Causes and flushes cover all that a writer had seen. | Restored for fsspec's `mv`. Otherwise **open** across placements: `a_result_shows_only_with_its_input_from_another_placement` |
-| W10 | A rename is atomic. | Restored while the renamer's node is in reach. Otherwise **open**: `a_rename_at_a_paused_node_leaves_its_file_at_one_path` |
+| W10 | A rename is atomic. | Restored, unless the renamer's node [and its partner both fail](stale-writes.md#what-is-left) |
 | W12 | Appends and truncation work on any file. | **Open** for hard links. `python_truncates_a_hard_link` |
 | W13, D17 | Every release's data opens unchanged. | **Open** for a few files of 0.7.0 or earlier, whose records do not say which release wrote them, and for limits under 64 KiB. No marked test. |
 | W14, D43 | `retire` loses nothing, and flushed data survives it. | **Open** where only filling sites are left, and with `--let-in`. No marked test. |

@@ -8,7 +8,7 @@
 
 **Fix.** A claim's want now tells the voters its home node, and a number that stands for all writes that will not ask. If the claim runs out, or its session has given up on a write, the next holder waits until that node has sealed those.
 
-It does not wait for a node that is down. A job usually writes through the node on its own machine, so one dead machine would block names until an operator came. A rename on a machine that is cut off can therefore still show later. That stays open, as `core/a_rename_at_a_paused_node_leaves_its_file_at_one_path`. To end it, the others would have to close that node's lane without it.
+It does not wait for a node that is down. A job usually writes through the node on its own machine, so one dead machine would block names until an operator came. Such a node [discards the rename](../../stale-writes.md) instead, as `core/a_rename_at_a_paused_node_leaves_its_file_at_one_path` shows. It can still show later if the node's partner fails too.
 
 **Cost.** No more messages while claims end in order. The next holder after a dead one waits for one more read barrier.
 

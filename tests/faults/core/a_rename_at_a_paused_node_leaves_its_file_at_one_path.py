@@ -1,4 +1,3 @@
-# xfail
 """A job takes a task by renaming it. Its node stores the rename, and its machine stands still before that is copied. Another job then takes
 the same task. Once all go on, the task must be at one path."""
 
