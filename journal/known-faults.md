@@ -82,5 +82,5 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 ## Found since by reading, with no test
 
 - A follower that is busy skips a file which was rewritten or deleted between two of its looks.
-- A mount misses another site's rename of a file that it has itself replaced or removed. Behind `/dev/fd/N`, `SEEK_END` can give the end from before another mount's truncation.
+- Behind `/dev/fd/N`, a mount's `SEEK_END` can give the end from before another mount's truncation.
 - The console shows a stopped site as healthy for about 10 s.

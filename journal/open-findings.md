@@ -54,7 +54,7 @@ Each range was new when it ran. [Earlier runs](simulation.md#runs-up-to-0120) ha
 | `ff6077c6` | 1,200 from 31,000,000 | 1, [since fixed](bugs/seeds/a_write_that_only_a_lost_sites_unshipped_put_would_void_is_freed.md) |
 | `ff6077c6` | 1,200 from 2,031,000,000, which harm no disk | 0 |
 
-These are left.
+Three older failures have fixes with tests of their own, but were not replayed with them, since the traces have moved.
 
 | Seed | What fails |
 | --- | --- |

@@ -6,14 +6,13 @@ use std::sync::Mutex;
 
 use futures::Stream;
 use plait_client::{
-    Attrs, Bytes, Claim, Error, Hold, Kind, Last, Path, Pending, Place, Prepared, Purpose, Session, Stat,
-    Upload, Write,
+    Attrs, Bytes, Error, Hold, Kind, Last, Path, Pending, Place, Prepared, Purpose, Session, Stat, Upload,
+    Write,
 };
 use plait_model::change::{meta_bytes, meta_shares};
 use plait_model::{Change, limits};
 
 use crate::extras::{self, Source};
-use crate::lists::is_refusal;
 use crate::symlinks::{self, Symlink};
 use crate::{Compare, Options, Progress, Result, compare};
 
@@ -186,49 +185,24 @@ impl<'a> Merge<'a> {
         if self.is_rollback { attrs } else { place.narrow(attrs) }
     }
 
-    /// Puts files under a claim of their paths, by what has those now.
+    /// Queues admitted files, and waits for their acknowledgements. It claims no paths, since so many locks overload a site.
     pub async fn put_small(&self, files: Vec<Small>, progress: &Progress) -> Result<()> {
-        let mut groups = vec![files];
-        while let Some(mut files) = groups.pop().filter(|files| !files.is_empty()) {
-            let wanted =
-                Vec::from_iter(files.iter().map(|it| (it.path.as_bytes(), Purpose::Link, Hold::Shared)));
-            match self.session.claim_places(&wanted).await {
-                Err(error) if is_refusal(&error) && files.len() > 1 => {
-                    groups.extend([files.split_off(files.len() / 2), files])
-                }
-                Err(error) if files.len() > 1 => return Err(error.into()),
-                Err(error) => progress.settle(Err(error.into()))?,
-                Ok((claim, places)) => {
-                    for outcome in Claim::during(Some(claim), self.put_at(files, places)).await? {
-                        progress.settle(outcome.map(|len| progress.add_bytes(len)).map_err(Into::into))?;
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Queues them all, and then gives each one's size once it is acknowledged.
-    async fn put_at(
-        &self,
-        files: Vec<Small>,
-        places: Vec<Place>,
-    ) -> plait_client::Result<Vec<plait_client::Result<usize>>> {
         let mut queued = Vec::with_capacity(files.len());
-        for (Small { path, attrs, data, prepared }, place) in files.into_iter().zip(places) {
-            let (attrs, len) = (self.attrs_at(&place, attrs), data.len());
-            let pending = if place.path != path {
-                Err(below_no_dir(&path))
-            } else if meta_bytes(&attrs.meta) > limits::META {
+        for Small { path, attrs, data, prepared } in files {
+            let len = data.len();
+            let pending = if meta_bytes(&attrs.meta) > limits::META {
                 let mut upload = self.session.upload();
                 upload.write(data).await?;
-                Ok(upload.commit_replica(&path, attrs, false).await?)
+                upload.commit_replica(&path, attrs, false).await?
             } else {
-                Ok(self.session.start_prepared(path, Write::Put(attrs), prepared).await?)
+                self.session.start_prepared(path, Write::Put(attrs), prepared).await?
             };
-            queued.push(async move { pending?.await.map(|()| len) });
+            queued.push((len, pending));
         }
-        Ok(futures::future::join_all(queued).await)
+        for (len, pending) in queued {
+            progress.settle(pending.await.map(|()| progress.add_bytes(len)).map_err(Into::into))?;
+        }
+        Ok(())
     }
 
     /// Commits a file that was long on its way, by what has its path now.

@@ -6,8 +6,10 @@
 
 **Cause.** A batch looked at its paths, and wrote later without a claim. Only large files took one.
 
-**Fix.** A batch makes its directories, and then puts its files under one claim, by what has their paths then. If that is refused, it is halved until the refused file is alone. Files that are there already need no claim.
+**Fix.** Open. One attempt was undone. It put a batch's files under one claim, and halved a refused batch until the refused file was alone. The case passed, and 10,000 files took at most three times as long.
+But an independent test ran eight copies at once, each of 1,200 files five levels deep, with three nodes on two cores. Seven failed after 57 s, and the site lost its majority. At 0.12.0 all took 1.9 s.
+Each directory above a file takes a lock too, so a batch asked for thousands at once. That outage in plain use is worse than the race.
 
-**Cost.** 10,000 files of 4 KiB took 2.5 to 3.2 s in a development build, and 0.8 to 1.2 s in 0.12.0's release build, at three nodes on 32 cores with a load of 150. So the factor of three is an upper bound.
+Left to try: a bound of a few hundred locks in flight for each copy, or one exclusive claim of the target's top.
 
 **Test.** `tests/faults/clients/cp_r_spares_a_directory_that_is_made_meanwhile.py`.
