@@ -7,6 +7,8 @@ container failed in 2 of 2 runs. It worked in 2 of 2 without that flag, and in 2
 
 **Cause.** To tell a rollback, the command now locates its target for a snapshot's source too, and follows a final link there.
 
-**Fix.** Open. Not tried. Leave out `--delete`.
+**Fix.** The copy of a snapshot's link does not locate its target.
+
+**Cost.** None.
 
 **Test.** `tests/faults/clients/a_rollback_of_a_link_does_not_follow_it.py`

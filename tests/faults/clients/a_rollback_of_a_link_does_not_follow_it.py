@@ -1,4 +1,3 @@
-# xfail
 """`cp -r --delete` brings a symbolic link back from a snapshot, while the present link leads out of the container.
 `cp -r` takes a final link as itself, so that must work. The control leaves out `--delete`."""
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use plait_client::{Error, Last, Path, Purpose, Reader, Session, Stat, Views};
+use plait_client::{Error, Kind, Last, Path, Purpose, Reader, Session, Stat, Views};
 use plait_net::config::ClientConfig;
 use plait_transfer::Progress;
 use plait_transfer::{Compare, Options};
@@ -133,8 +133,10 @@ impl Command {
         let is_live = within && self.cut.is_none();
         let mirrors = self.delete && source.container() == session.container();
         let real = match mirrors {
-            true => session.latest().locate(&to, Last::Follow).await?.path,
-            false => to.clone(),
+            true if is_live || top.kind != Kind::Symlink => {
+                session.latest().locate(&to, Last::Follow).await?.path
+            }
+            _ => to.clone(),
         };
         let overlaps = top.path.below(&real).is_some() || real.below(&top.path).is_some();
         ensure!(
