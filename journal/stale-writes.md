@@ -39,6 +39,6 @@ Counted from the code, and not timed.
 ## What is left
 A write can still be late by about a second, or by as long as its site takes to notice a silent node. With a second fault it can be later:
 
-- The partner is cut off or hung too, and takes the copy before it hears that the author was down.
+- The partner is cut off too, and takes the copy before it hears that the author was down.
 - A link fails between a challenge and its answer, or while the node holds the connection off.
 - The node crashes, and its partner is silent when it starts, or had stopped within a second of it.

@@ -35,6 +35,7 @@ impl Node {
     pub(super) fn note_standstill(&mut self, gap: Duration) {
         self.challenges.note_gap(gap);
         if gap > STALE_AFTER {
+            self.holder.queued.note_standstill(self.cx.now());
             for which in 0..2 {
                 if self.home.writes.author(which).unsealed_writers().next().is_some() {
                     self.replace_lane(which);

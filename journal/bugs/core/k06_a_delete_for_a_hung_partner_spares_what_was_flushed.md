@@ -9,6 +9,8 @@ It showed in 4 of 4 runs, in neither of 2 without the delete, and in one run of 
 **Cause.** The author gives up its lane and discards the delete, as its log says. But the copy lies in the hung partner's socket. By reading, the partner wakes with a directory that still lists the lane
 as authored, so `Queued::push` takes the copy without asking the author.
 
-**Fix.** Open. Not tried. With three nodes, the author would seal the delete at once with the third.
+**Fix.** For 1.5 s after a standstill of its own, a partner asks the author about every copy.
+
+**Cost.** One more round trip within the site for those copies.
 
 **Test.** `tests/faults/core/k06_a_delete_for_a_hung_partner_spares_what_was_flushed.py`.

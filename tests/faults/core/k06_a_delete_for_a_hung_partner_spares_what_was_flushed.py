@@ -1,4 +1,3 @@
-# xfail sometimes
 """One of Arden's two nodes hangs. A job at the other sends the delete of a log, gets no acknowledgement, and is killed. Later a job at
 Brisk appends to the log through an open file, and flushes. That line must not be void when the node goes on.
 With `control`, no delete is sent."""

@@ -51,7 +51,7 @@ struct Copying {
 
 #[derive(Default)]
 pub struct Holder {
-    queued: Queued,
+    pub queued: Queued,
     copies: Vec<Copying>,
     grown: BTreeMap<LaneId, Now>,
     fetches: FxHashMap<JobId, (NodeId, RequestId)>,
