@@ -90,7 +90,13 @@ impl DiskState {
 
     /// A full disk still takes other sites' data until this, because their deletes come behind it.
     pub fn takes_foreign(&self, bytes: u64) -> bool {
-        !self.would_have_less_than(4, if self.is_full() { bytes + self.unreported } else { 0 })
+        // Their size alone never stops a disk that is not full, or it would wait for ever.
+        let bytes = if self.is_full() { bytes } else { bytes.min(self.reserve() / 4 * 3) };
+        !self.would_have_less_than(4, bytes + self.unreported)
+    }
+
+    fn reserve(&self) -> u64 {
+        RESERVE.min(self.space().total / 8)
     }
 
     /// From here on it takes only the records that may make room.
@@ -108,7 +114,7 @@ impl DiskState {
     }
 
     fn would_have_less_than(&self, parts_of_reserve: u64, after: u64) -> bool {
-        self.space.is_some_and(|space| space.free < after + RESERVE.min(space.total / 8) / parts_of_reserve)
+        self.space.is_some_and(|space| space.free < after + self.reserve() / parts_of_reserve)
     }
 
     /// The node has stood still until now. Others should not hand its work back before it has run for a while.
@@ -209,5 +215,9 @@ mod tests {
         disk.synced(lane, 0..2 * MIB);
         disk.set_space(3 * MIB, 64 * MIB);
         assert!(disk.takes_foreign(MIB));
+        // Nor while it seems not to be full.
+        disk.begin(lane, 2 * MIB..8 * MIB, 6 * MIB, Now::default());
+        disk.set_space(9 * MIB, 64 * MIB);
+        assert!(!disk.is_full() && !disk.takes_foreign(2 * MIB));
     }
 }
