@@ -1,6 +1,10 @@
 """fsspec's caches lose no write, show the process its own, and keep a transaction whole."""
 
 import gzip
+import multiprocessing
+import os
+import pickle
+from pathlib import Path
 
 import fsspec
 import plait
@@ -9,6 +13,7 @@ from fsspec.core import OpenFile, OpenFiles
 
 WHOLE = ["simplecache", "filecache"]
 any_cache = pytest.mark.parametrize("kind", [*WHOLE, "blockcache"])
+known_issue = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 
 
 @pytest.fixture
@@ -164,3 +169,123 @@ def test_a_wrappers_rollback_spares_other_users_of_the_file_system(fs, container
     fs.pipe(f"{container}/other", b"new")
     transaction.complete(commit=False)
     assert fs.find(container) == [f"{container}/other"]
+
+
+@pytest.mark.parametrize("kind", WHOLE)
+def test_a_put_of_the_caches_own_copy_spares_it(fs, cache, container):
+    fs.pipe(name := f"{container}/f", b"old")
+    with cache.open(name) as file:
+        (copy := Path(file.name)).write_bytes(b"edited")
+    with pytest.raises(FileExistsError):
+        cache.put_file(copy, name, mode="create")
+    read(cache, name)
+    assert copy.read_bytes() == b"edited"
+    cache.put(lpath=[str(copy)], rpath=[name])
+    assert copy.read_bytes() == read(fs, name) == read(cache, name) == b"edited"
+
+
+@pytest.mark.parametrize("kind", WHOLE)
+def test_a_pickled_writer_keeps_its_bytes_whatever_the_cache_does(fs, cache, container):
+    fs.pipe(name := f"{container}/f", b"old")
+    with cache.open(name, "wb") as file:
+        file.write(b"ne")
+        pickled = pickle.dumps(file)
+        cache.touch(f"{name}[1]")
+        assert read(cache, name) == b"old"
+        with pickle.loads(pickled) as copy:
+            copy.write(b"w")
+        assert read(fs, name) == read(cache, name) == b"new"
+    assert read(fs, name) == b"new"
+
+
+def in_a_child(work, *args):
+    child = multiprocessing.get_context("fork").Process(target=work, args=args)
+    child.start()
+    child.join()
+    if child.exitcode:
+        raise ChildProcessError(child.exitcode)
+
+
+@pytest.mark.parametrize("kind", WHOLE)
+def test_processes_that_write_one_name_in_one_folder_save_their_own_bytes(fs, cache, container):
+    with cache.open(name := f"{container}/f", "wb") as file:
+        file.write(b"parent")
+        file.flush()
+        in_a_child(write, cache, name, b"the child")
+        assert read(fs, name) == read(cache, name) == b"the child"
+    assert read(fs, name) == read(cache, name) == b"parent"
+
+
+@pytest.mark.parametrize("kind", WHOLE)
+def test_open_files_spares_another_writer_of_its_name(fs, cache, container, tmp_path):
+    name = f"{container}/f"
+    with OpenFiles([OpenFile(cache, name, "wb")], mode="wb", fs=cache) as (first,):
+        first.write(b"first")
+        first.close()
+        later = cache.open(name, "wb")
+        later.write(b"later")
+    later.close()
+    assert not list((tmp_path / "cache").glob("plait-*"))
+    assert read(fs, name) == read(cache, name) == b"later"
+
+
+@pytest.mark.filterwarnings("ignore:the write to")
+@pytest.mark.parametrize("kind", ["simplecache"])
+def test_simplecache_shows_a_held_file_until_the_rollback(fs, cache, container):
+    fs.pipe(name := f"{container}/f", b"old")
+    transaction = cache.start_transaction()
+    cache.pipe(name, b"new")
+    assert cache.cat(name) == read(cache, name) == b"new"
+    transaction.complete(commit=False)
+    assert read(cache, name) == b"old"
+
+
+@pytest.mark.parametrize("kind", ["blockcache"])
+def test_blockcache_gives_no_compressed_bytes_for_plain_ones(fs, kind, container):
+    cache = fsspec.filesystem(kind, fs=fs, compression="infer")
+    cache.pipe({f"{container}/f.gz": gzip.compress(b"new"), f"{container}/f": b"new"})
+    assert read(cache, f"{container}/f") == b"new"
+    with pytest.raises(plait.InvalidError, match="cannot decompress"):
+        read(cache, f"{container}/f.gz")
+
+
+@pytest.mark.parametrize("kind", WHOLE)
+def test_cat_takes_a_generator(fs, cache, container):
+    fs.pipe(files := {f"{container}/a": b"1", f"{container}/b": b"2"})
+    assert cache.cat(name for name in files) == cache.cat(path=iter(files)) == files
+
+
+@known_issue
+@pytest.mark.parametrize("kind", ["simplecache"])
+@pytest.mark.parametrize("way", ["past", "link"])
+def test_a_cache_shows_a_change_past_it_or_through_a_link(fs, cache, container, way):
+    fs.pipe(name := f"{container}/f", b"old")
+    fs.session(container).symlink("f", "link")
+    read(cache, name)
+    fs.pipe(name, b"new") if way == "past" else cache.pipe(f"{container}/link", b"new")
+    assert read(cache, name) == b"new"
+
+
+@known_issue
+@pytest.mark.parametrize("kind", ["simplecache"])
+def test_a_download_hides_no_write_of_a_process_that_shares_the_folder(fs, cache, container, monkeypatch):
+    fs.pipe(name := f"{container}/f", b"old")
+    replace = os.replace
+
+    def write_first(*paths):
+        monkeypatch.setattr(os, "replace", replace)
+        in_a_child(write, cache, name, b"new")
+        replace(*paths)
+
+    monkeypatch.setattr(os, "replace", write_first)
+    read(cache, name)
+    assert read(cache, name) == b"new"
+
+
+@known_issue
+@pytest.mark.parametrize("kind", ["simplecache"])
+def test_open_files_writes_inside_a_dir_file_system_over_a_cache(fs, cache, container):
+    wrapper = fsspec.filesystem("dir", path=f"{container}/top", fs=cache)
+    with OpenFiles([OpenFile(wrapper, f"{container}/f", "wb")], mode="wb", fs=wrapper) as (file,):
+        file.write(b"new")
+    assert fs.find(container) == [f"{container}/top/{container}/f"]

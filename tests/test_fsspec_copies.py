@@ -74,3 +74,13 @@ def test_a_single_copy_refuses_a_file_that_a_directory_hides(cluster, container,
     for copy, target in (fs.cp_file, f"{container}/copy"), (fs.get_file, str(tmp_path / "copy")):
         with pytest.raises(ValueError, match="both a file and a directory"):
             copy(f"{container}/a", target)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue")
+def test_a_copy_refuses_a_link_that_a_directory_hides(fs, container):
+    session = fs.session(container)
+    session.put("tree/target", b"file")
+    session.symlink("target", "tree/a")
+    session.put("tree/a/b", b"below")
+    with pytest.raises(ValueError, match="and a directory"):
+        fs.cp_file(f"{container}/tree/a", f"{container}/copy")

@@ -6,9 +6,6 @@
 
 **Cause.** fsspec gives all files of one name the same local file, and `CachedFile._upload` sends whatever has that path. A second writer truncates it. `_open_below` in python/plait/filesystem/_uncached.py removes it, and the read then downloads the old version there.
 
-**Fix.** One function drops a cached copy. If that is the local file of an unsaved write, the write first moves it to a name of its own. A new writer drops the copy and does not truncate it, so an open reader keeps its version too.
-Two processes that share a cache's folder and write one name at once are not covered.
-
-**Cost.** None.
+**Fix.** Each writer has a local file of its own. [A later entry](a_cached_writer_has_a_file_of_its_own.md) has the cost, and the first attempt, which failed.
 
 **Test.** The case of this name, and `tests/test_fsspec_caches.py`.

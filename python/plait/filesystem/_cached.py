@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import secrets
 import shutil
 import tempfile
 import weakref
@@ -29,9 +30,9 @@ _files: set["weakref.ref[CachedFile]"] = set()
 
 
 class CachedFile(SavedOnClose, _Plain):
-    """Unless it is uploaded, its local file goes, or reads through the cache would show that."""
+    """It writes to a local file of its own. The cache's copy is any thread's or process's to replace."""
 
-    is_complete = _is_uploaded = _is_removed = _is_handed_over = _is_aside = False
+    is_complete = _is_uploaded = _is_removed = _is_handed_over = _is_unpickled = False
     closed: bool = True
     fn: str
     _staged: WriteFile | None = None
@@ -39,15 +40,14 @@ class CachedFile(SavedOnClose, _Plain):
     def __init__(self, fs: Any, path: str, fn: str, mode: str = "wb", *args: Any, **options: Any) -> None:
         wrap_compressors()
         self._lock = Lock()
-        with _outdated.locked(fn):
-            # A reader or another writer may have the old copy open.
-            if mode.startswith("w"):
-                _outdated.drop(fn)
-            super().__init__(fs, path, fn, mode, *args, **options)
-            # At the program's end, fsspec removes a temporary cache before this file is finalised.
-            self._reading: int | None = os.open(fn, os.O_RDONLY)
-            _outdated.writers[fn] = self
-            _outdated.note_current(fn)
+        self._copy = fn
+        if mode.startswith("w"):  # A pickle comes with "r+b" and its original's file.
+            folder, name = os.path.split(fn)
+            # A program may go by the extension.
+            fn = os.path.join(folder, f"plait-writing-{secrets.token_hex(8)}-{name[-40:]}")
+        super().__init__(fs, path, fn, mode, *args, **options)
+        # At the program's end, fsspec removes a temporary cache before this file is finalised.
+        self._reading: int | None = os.open(fn, os.O_RDONLY)
         self._begin(self.path)
         _files.add(weakref.ref(self, _files.discard))
 
@@ -63,7 +63,7 @@ class CachedFile(SavedOnClose, _Plain):
         if self._intent:
             self._is_handed_over = True
             _native.settle(self._debt)
-        return super().__reduce__()
+        return *super().__reduce__(), {"_copy": self._copy, "_is_unpickled": True}
 
     @watched
     def write(self, data: Any) -> int:
@@ -77,28 +77,24 @@ class CachedFile(SavedOnClose, _Plain):
         self.closed = self.is_complete = True
         if self.autocommit:
             self._upload()
+        else:
+            _outdated.held[self._copy, self.path] = self
 
     def _upload(self) -> None:
         below, name = layers(self.fs, self.path)[-1]
-        with _outdated.locked(self.fn):
-            try:
-                if self._staged:
-                    self._staged.commit()
-                else:  # Single names would put the file inside a directory at its path.
-                    below.put([self.fn], [name], **self.kwargs)
-                is_current = not _outdated.is_outdated(self.path, self.fn)
-            finally:
-                _outdated.note_change(self.path)
+        try:
+            if self._staged:
+                self._staged.commit()
+            else:  # Single names would put the file inside a directory at its path.
+                below.put([self.fn], [name], **self.kwargs)
             self._is_uploaded = True
-            if self._is_aside:
+        finally:
+            _outdated.outdate(self.fs, self.path)
+            _outdated.drop(self._copy)  # With `open_files`, `fs` is the layer below the cache.
+        # The other end of a pickle or a fork may still save it too.
+        if self._pid == os.getpid() and not (self._is_handed_over or self._is_unpickled):
+            with contextlib.suppress(FileNotFoundError):
                 os.remove(self.fn)
-            elif is_current:
-                _outdated.note_current(self.fn)
-
-    def leave_cache(self) -> None:
-        """Gives up the name of the cache's copy, and keeps the bytes if it needs them."""
-        if self.is_unsaved() and not self._is_handed_over:
-            self.fn, self._is_aside = self._set_aside(), True
 
     def _set_aside(self) -> str:
         descriptor, copy = tempfile.mkstemp(prefix="plait-unsaved-", dir=os.path.dirname(self.fn))
@@ -165,7 +161,6 @@ class CachedFile(SavedOnClose, _Plain):
         self.closed = True
         with contextlib.suppress(OSError):
             self.fh.close()
-        # Only once, since the next writer of the path takes the same name.
         if not (self.is_complete or self._is_uploaded or self._is_removed):
             self._is_removed = True
             with contextlib.suppress(FileNotFoundError):
@@ -224,10 +219,6 @@ def guard_cached_writes() -> None:
         try:
             for file in files:
                 file.commit()
-                # fsspec keeps no copy of these.
-                if file.is_complete:
-                    with contextlib.suppress(FileNotFoundError):
-                        os.remove(file.fn)
         finally:
             give_up(files, "another file that was opened with it failed")
 

@@ -13,17 +13,21 @@ from glob import has_magic
 from typing import Any
 
 from fsspec.implementations import cached
+from fsspec.implementations.local import LocalFileSystem
+from fsspec.utils import infer_compression
 
 from .._forks import Lock
+from ..errors import InvalidError
 from ._base import is_ours
 from ._layers import WRITES, in_transaction, joining, layers
 from ._patterns import is_one
 from ._sessions import above_all
 
+_PUTS = "put", "put_file", "upload"
 _CHANGING = {
     **dict.fromkeys(("pipe", "pipe_file", "write_bytes", "write_text", "touch"), ((0, "path"),)),
     **dict.fromkeys(("rm", "rm_file", "delete"), ((0, "path"),)),
-    **dict.fromkeys(("put", "put_file", "upload"), ((1, "rpath"),)),
+    **dict.fromkeys(_PUTS, ((1, "rpath"),)),
     **dict.fromkeys(("copy", "cp", "cp_file"), ((1, "path2"),)),
     **dict.fromkeys(("mv", "move", "rename"), ((0, "path1"), (1, "path2"))),
 }
@@ -36,32 +40,37 @@ _checked: dict[str, int] = {}
 """When each copy was last known to be current, or missing."""
 _locks: "weakref.WeakValueDictionary[str, Lock]" = weakref.WeakValueDictionary()
 _finding_locks = Lock()
-writers: "weakref.WeakValueDictionary[str, Any]" = weakref.WeakValueDictionary()
-"""The file in mode "w" that made each copy."""
+held: "weakref.WeakValueDictionary[tuple[str, str], Any]" = weakref.WeakValueDictionary()
+"""The last file that a transaction has held back, by its copy and its name. `simplecache` reads that."""
+os.register_at_fork(after_in_child=held.clear)
 
 
 def _copy_of(cache: Any, name: str) -> str:
     return str(os.path.join(cache.storage[-1], cache._mapper(name)))
 
 
+def _real_path(local: str) -> str:
+    return str(os.path.realpath(LocalFileSystem._strip_protocol(os.fsdecode(local))))
+
+
 def _last_change(name: str) -> int:
     return max(_changed.get(it, 0) for it in (name, *above_all(name), ""))
 
 
-def is_outdated(name: str, copy: str) -> bool:
+def _is_outdated(name: str, copy: str) -> bool:
     return _last_change(name) > _checked.get(copy, 0)
 
 
-def note_change(name: str) -> None:
+def _note_change(name: str) -> None:
     _changed[name] = next(_ticks)
 
 
-def note_current(copy: str) -> None:
+def _note_current(copy: str) -> None:
     _checked[copy] = next(_ticks)
 
 
 @contextlib.contextmanager
-def locked(copy: str) -> Iterator[None]:
+def _locked(copy: str) -> Iterator[None]:
     with _finding_locks():
         lock = _locks.setdefault(copy, Lock())
     with lock():
@@ -69,19 +78,27 @@ def locked(copy: str) -> Iterator[None]:
 
 
 def drop(copy: str) -> None:
-    """If it is all that there is of an unsaved file, that file takes it along."""
-    with locked(copy), contextlib.suppress(FileNotFoundError):
-        if (writer := writers.pop(copy, None)) is not None:
-            writer.leave_cache()
+    with _locked(copy), contextlib.suppress(FileNotFoundError):
         os.remove(copy)
 
 
-def outdate(cache: Any, path: str) -> None:
-    """The name's own copy goes at once, for the sake of other processes that use the cache's folder."""
-    for fs, name in layers(cache, path):
-        note_change("/".join(itertools.takewhile(lambda part: not has_magic(part), name.split("/"))))
-        if isinstance(fs, cached.WholeFileCacheFileSystem):
-            drop(_copy_of(fs, name))
+def outdate(cache: Any, path: str, source: str | None = None, has_failed: bool = False) -> None:
+    """The name's own copy goes at once, for the sake of other processes that use the cache's folder.
+
+    It stays if it is the `source` of a put. If that has failed, it alone has the program's bytes.
+    """
+    stack = layers(cache, path)
+    copies = {
+        _copy_of(fs, name): name for fs, name in stack if isinstance(fs, cached.WholeFileCacheFileSystem)
+    }
+    were_current = {copy for copy, name in copies.items() if not _is_outdated(name, copy)}
+    for _, name in stack:
+        _note_change("/".join(itertools.takewhile(lambda part: not has_magic(part), name.split("/"))))
+    for copy in copies:
+        if source is None or _real_path(source) != _real_path(copy):
+            drop(copy)
+        elif has_failed and copy in were_current:
+            _note_current(copy)
 
 
 @contextlib.contextmanager
@@ -89,12 +106,10 @@ def _current(cache: Any, names: Iterable[str]) -> Iterator[None]:
     copies = {_copy_of(cache, name): name for name in map(cache._strip_protocol, names)}
     with contextlib.ExitStack() as holding:
         for copy in sorted(copies):
-            holding.enter_context(locked(copy))
-            # `filecache` has no record of a writer's copy, and would download over it.
-            is_at_risk = copy in writers and not isinstance(cache, cached.SimpleCacheFileSystem)
-            if is_at_risk or is_outdated(copies[copy], copy):
+            holding.enter_context(_locked(copy))
+            if _is_outdated(copies[copy], copy):
                 drop(copy)
-                note_current(copy)
+                _note_current(copy)
         yield
 
 
@@ -103,7 +118,10 @@ def _guard_read(kind: Any, method: str, names: Callable[..., Iterable[str]]) -> 
 
     @functools.wraps(plainly)
     def read(self: Any, *args: Any, **options: Any) -> Any:
-        with _current(self, names(self, *args, **options) if is_ours(self) else ()):
+        if not is_ours(self):
+            return plainly(self, *args, **options)
+        args, options = _lasting(args, options)
+        with _current(self, names(self, *args, **options)):
             return plainly(self, *args, **options)
 
     setattr(kind, method, read)
@@ -111,15 +129,18 @@ def _guard_read(kind: Any, method: str, names: Callable[..., Iterable[str]]) -> 
 
 def _noting(cache: Any, method: Callable[..., Any], name: str) -> Callable[..., Any]:
     def change(*args: Any, **options: Any) -> Any:
-        args, options = tuple(map(_lasting, args)), {key: _lasting(it) for key, it in options.items()}
+        args, options = _lasting(args, options)
         names: list[str] = []
         for number, keyword in _CHANGING[name]:
             given = args[number] if number < len(args) else options.get(keyword, ())
             names += [given] if is_one(given) else given
+        local = (args[0] if args else options.get("lpath", ())) if name in _PUTS else ()
+        local = [local] if is_one(local) or isinstance(local, bytes) else local
+        sources = dict(zip(names, local, strict=False))
 
-        def outdate_all() -> None:
+        def outdate_all(has_failed: bool = False) -> None:
             for changed in names:
-                outdate(cache, changed)
+                outdate(cache, changed, sources.get(changed), has_failed)
 
         if name in WRITES and (holder := in_transaction(cache)):
             if holder is cache and name.startswith("pipe"):  # It opens each file through the cache.
@@ -132,20 +153,29 @@ def _noting(cache: Any, method: Callable[..., Any], name: str) -> Callable[..., 
                 for file in itertools.islice(files, count, None):
                     file.after_change = outdate_all
         try:
-            return method(*args, **options)
-        finally:
-            outdate_all()
+            result = method(*args, **options)
+        except BaseException:
+            outdate_all(has_failed=True)
+            raise
+        outdate_all()
+        return result
 
     return change
 
 
-def _lasting(argument: Any) -> Any:
-    return list(argument) if isinstance(argument, Iterator) else argument
+def _lasting(args: tuple[Any, ...], options: dict[str, Any]) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    """A call's arguments, which can then be gone through twice."""
+
+    def listed(argument: Any) -> Any:
+        return list(argument) if isinstance(argument, Iterator) else argument
+
+    return tuple(map(listed, args)), {key: listed(it) for key, it in options.items()}
 
 
 def guard_cached_reads() -> None:
     blocks, whole = cached.CachingFileSystem, cached.WholeFileCacheFileSystem
     attribute, open_blocks = blocks.__getattribute__, blocks._open
+    find_copy = cached.SimpleCacheFileSystem._check_file
 
     def __getattribute__(self: Any, name: str) -> Any:
         found = attribute(self, name)
@@ -154,13 +184,20 @@ def guard_cached_reads() -> None:
     def open_unless_changed(self: Any, path: str, mode: str = "rb", **options: Any) -> Any:
         # Its list of blocks would outlast the copy, so that the next one gave zeros.
         if is_ours(self) and _last_change(name := self._strip_protocol(path)):
+            if infer_compression(name) if self.compression == "infer" else self.compression:
+                raise InvalidError(f"blockcache cannot decompress {name!r}; pass `compression` to `open`")
             return self.fs._open(name, mode, **options)
         return open_blocks(self, path, mode, **options)
+
+    def find_held_or_copy(self: Any, path: str) -> Any:
+        file = held.get((_copy_of(self, path), path)) if is_ours(self) else None
+        return file.fn if file is not None and file.is_unsaved() else find_copy(self, path)
 
     def of_cat(cache: Any, path: Any, recursive: bool = False, *_: Any, **options: Any) -> Any:
         return cache.expand_path(path, recursive=recursive, maxdepth=options.get("maxdepth"))
 
     blocks.__getattribute__, blocks._open = __getattribute__, open_unless_changed
+    cached.SimpleCacheFileSystem._check_file = find_held_or_copy
     _guard_read(whole, "cat", of_cat)
     _guard_read(whole, "open_many", lambda _, files, **__: [file.path for file in files])
     for kind in whole, cached.SimpleCacheFileSystem:
