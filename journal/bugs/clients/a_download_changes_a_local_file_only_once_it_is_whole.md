@@ -6,9 +6,9 @@
 
 **Cause.** Only a new local file was written under a temporary name.
 
-**Fix.** Every regular file is. It then takes the old one's owner, mode and extended attributes, and its name. Pipes, devices and `/dev/fd/N` are written through.
+**Fix.** Every regular file is. It is then copied into the old one, since a rename [misses a file that is open](a_download_reaches_a_temporary_file_that_is_open.md). Pipes, devices and `/dev/fd/N` are written through.
 
-**Still open.** No rename can stand for a hard link, a mount point, another user's file or one in a closed directory. Those are overwritten from the finished download, so a kill or a full disk in that local copy still leaves a part.
+**Still open.** A kill or a full disk in that local copy still leaves a part.
 
 **Cost.** Room for both versions during the download.
 

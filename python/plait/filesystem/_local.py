@@ -1,7 +1,6 @@
 """The local side of a download."""
 
 import contextlib
-import errno
 import os
 import secrets
 import shutil
@@ -45,28 +44,9 @@ def _beside(name: str, mode: int) -> Iterator[str]:
 
 @contextlib.contextmanager
 def _replacing(old: str) -> Iterator[str]:
-    """The file keeps its owner, its mode, its extended attributes and its other names."""
+    """Not by a rename: the file keeps its attributes and its other names, and may be open."""
     os.close(os.open(old, os.O_WRONLY))
     is_folder_open = os.access(os.path.dirname(old), os.W_OK, effective_ids=True)
     with _beside(old if is_folder_open else f"{tempfile.gettempdir()}/", 0o600) as partial:
         yield partial
-        if not (is_folder_open and _rename_over(partial, old)):
-            shutil.copyfile(partial, old)
-
-
-def _rename_over(new: str, old: str) -> bool:
-    """False if no file can stand for `old`, as for a hard link, a mount point or another user's file."""
-    status = os.stat(old)
-    if status.st_nlink > 1:
-        return False
-    try:
-        os.chown(new, status.st_uid, status.st_gid)
-        shutil.copystat(old, new)
-        os.chmod(new, status.st_mode & 0o777)
-        os.utime(new)
-        os.replace(new, old)
-    except OSError as error:
-        if error.errno not in (errno.EPERM, errno.EINVAL, errno.EBUSY, errno.ENOTSUP):
-            raise
-        return False
-    return True
+        shutil.copyfile(partial, old)
