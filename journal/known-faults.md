@@ -83,4 +83,8 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 
 - A follower that is busy skips a file which was rewritten or deleted between two of its looks.
 - Behind `/dev/fd/N`, a mount's `SEEK_END` can give the end from before another mount's truncation.
+- A kill or a full disk during the last, local step of fsspec's `get` leaves an existing file half written.
+- Two `DirFileSystem`s over one cache cannot have transactions at once. A read-only cache folder gives old bytes after a write.
+- A lane that is given up forgets what its renames borrow, so the floor might pass one that is not yet published.
+- An interrupted `declare-lost` cannot be made to salvage again.
 - The console shows a stopped site as healthy for about 10 s.

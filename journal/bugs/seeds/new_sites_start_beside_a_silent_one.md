@@ -6,8 +6,8 @@
 
 **Cause.** `63af192e` took a topology above version 1 as proof that some site had served, so the answer of an empty site did not count.
 
-**Fix.** That holds only for a placed container (`4847c717`). But [two wiped sites look the same](../operator/two_wiped_sites_beside_a_dead_one_deny_no_file.md), so such sites wait again, on purpose. A vouch for one of them ends that.
+**Fix.** That holds only for a placed container (`4847c717`). But [two wiped sites look the same](../operator/two_wiped_sites_beside_a_dead_one_deny_no_file.md), so such sites wait again, on purpose. Each then needs a vouch: one for the other alone did not end its wait.
 
 **Cost.** See [the gate](../../one-gate-for-catching-up.md).
 
-**Test.** `wiped::two_sites_that_have_never_served_start_beside_a_silent_one_after_one_vouch` in the simulation.
+**Test.** `wiped::two_sites_that_have_never_served_start_beside_a_silent_one_once_they_are_vouched_for` in the simulation.

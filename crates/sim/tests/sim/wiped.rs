@@ -163,7 +163,7 @@ fn a_wiped_site_stops_seeking_freed_versions_beside_those_that_replaced_them() {
 }
 
 #[test]
-fn two_sites_that_have_never_served_start_beside_a_silent_one_after_one_vouch() {
+fn two_sites_that_have_never_served_start_beside_a_silent_one_once_they_are_vouched_for() {
     Sim::run(0, &[THREE; 3], Trace::Off, async |sim| {
         let apart = [0, 1].map(|site| sim.world().isolate(SiteId(site)));
         sim.world().destroy_site(SiteId(2));
@@ -174,7 +174,7 @@ fn two_sites_that_have_never_served_start_beside_a_silent_one_after_one_vouch() 
         for site in [0, 1] {
             assert!(open(&sim, node(site, 0)).await.session.site_is_waiting().await.unwrap());
         }
-        assert!(sim.vouch(SiteId(0)).await);
+        assert!(sim.vouch(SiteId(0)).await && sim.vouch(SiteId(1)).await);
         publish(&sim, node(0, 0), "f", "first").await;
         sees(&sim, &open(&sim, node(1, 0)).await, "f", "first").await;
     });
