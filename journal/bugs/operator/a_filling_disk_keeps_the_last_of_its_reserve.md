@@ -8,6 +8,7 @@ Thirteen more runs ended under the 1.5 MiB that must stay for records and delete
 **Cause.** A disk that was not yet full took any batch. It counted neither that batch nor the writes that its last report of free space had missed.
 
 **Fix.** It counts both. A batch counts as at most three quarters of the reserve, since a disk that is not full must take it in the end. Then 30 of 30 runs kept at least 1.6 MiB.
+A review found that a repair would then pass over a refused run, and wait behind the gap for good. It now ends there, to be ordered again. That part rests on reading, and has no test.
 
 **Cost.** A nearly full disk may wait for its next report.
 

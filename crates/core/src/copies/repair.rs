@@ -117,9 +117,12 @@ impl Repairer {
         let Some(Copying { puller, progress, moved, .. }) = self.copying.get_mut(&lane) else { return };
         let mut fresh = puller.accept(cx, stream, run, progress.next);
         fresh.retain(|batch| batch.header.start < progress.limit);
-        if !fresh.is_empty() {
+        if let Some(fitted) = room::fitted(cx, &fresh) {
             (progress.next, *moved) = (range_of(&fresh).end, cx.now());
-            room::store(cx, &fresh);
+            cx.store(&fitted);
+        } else if !fresh.is_empty() {
+            // The copy ends before the gap, and the cutter orders the rest again.
+            progress.limit = progress.next;
         }
     }
 
