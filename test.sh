@@ -91,7 +91,7 @@ workers() {
 
 # These mostly wait, so more run at once.
 light_cases() {
-    check pytest --numprocesses "$(workers 1 4 32)" --maxschedchunk 1 -m "not heavy" tests/test_faults.py
+    check pytest --numprocesses "$(workers 1 4 24)" --maxschedchunk 1 -m "not heavy" tests/test_faults.py
 }
 
 heavy_cases() {
@@ -124,8 +124,9 @@ case "${1:-all}" in
         build
         lint_python
         beside lint_rust end_to_end
-        beside planted_bugs light_cases
+        light_cases
         heavy_cases
+        planted_bugs
         ;;
     quick)
         install_nextest
