@@ -9,7 +9,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | --- | --- | --- |
 | K1, K4 | Simulated flushes were lost, and a copy was freed too early | Errors of the oracle |
 | K2, K3, K5 | Simulated writes neither show nor are listed | Some fixed, some the oracle's; [the rest is open](open-findings.md) |
-| K6, K156 | An unacknowledged delete voids flushed appends | Fixed for one fault; [some pairs of faults are left](stale-writes.md#what-is-left) |
+| K6, K156 | An unacknowledged delete voids flushed appends | Mostly fixed; [a hang within one sync, and some pairs of faults, are left](stale-writes.md#what-is-left) |
 | K7, K132 | SQLite at two sites | Open; a fix is left to try ([how](no-fix.md#sqlite-at-two-sites)) |
 | K8 | LMDB or WAL in two mounts | Fixed within a site, by a refusal |
 | K9 | An unseen `RWF_APPEND` | Open; a fix is left to try ([how](no-fix.md#an-unseen-rwf_append)) |
@@ -85,6 +85,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 - Behind `/dev/fd/N`, a mount's `SEEK_END` can give the end from before another mount's truncation.
 - A kill or a full disk during the last, local step of fsspec's `get` leaves an existing file half written.
 - Two `DirFileSystem`s over one cache cannot have transactions at once. A read-only cache folder gives old bytes after a write.
-- A lane that is given up forgets what its renames borrow, so the floor might pass one that is not yet published.
+- A site that got a misplaced batch whole gives its entries back stripped, and not marked as emptied.
+- A waiting site does not ask an empty one again once that has been vouched for.
 - An interrupted `declare-lost` cannot be made to salvage again.
 - The console shows a stopped site as healthy for about 10 s.

@@ -37,7 +37,7 @@ Counted from the code, and not timed.
 - While another site's clocks are over 1 s ahead, a session's first write after a second of silence takes one more round trip.
 
 ## What is left
-A write can still be late by about a second, or by as long as its site takes to notice a silent node. With a second fault it can be later:
+A write can still be late by about a second, or by as long as its site takes to notice a silent node. By reading, one fault can still make it later: at a site of two nodes, the partner hangs between storing a copy and confirming it. So can these pairs of faults:
 
 - The partner is cut off too, and takes the copy before it hears that the author was down.
 - A link fails between a challenge and its answer, or while the node holds the connection off.
