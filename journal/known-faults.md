@@ -89,3 +89,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 - A waiting site does not ask an empty one again once that has been vouched for.
 - An interrupted `declare-lost` cannot be made to salvage again.
 - The console shows a stopped site as healthy for about 10 s.
+
+## Seen once, and not traced
+
+- A mount's write took 13 s after the cutter was killed, in `test_open_files_names_and_locks_hold_while_nodes_die_and_holders_stall`. The machine's load was 150, and explains 6 s.
