@@ -53,6 +53,7 @@ def test_a_restarted_cluster_has_all_that_it_acknowledged(new_cluster, how):
     cluster.kill(*cluster.nodes()) if how == "killed" else cluster.dev("down")
     cluster.dev("up")
     for session in map(cluster.connect, SITES):
+        eventually(lambda session=session: session.exists("arden/0"), "the container")
         eventually(lambda session=session: paths(session.list(recursive=True)) == sorted(files), "every file")
         assert session.get_many(files) == list(files.values())
 

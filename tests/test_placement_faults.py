@@ -123,7 +123,7 @@ def test_a_site_restored_to_before_it_was_taken_away_keeps_what_it_takes_for_pla
     cluster.dev("heal")
     eventually(lambda: b"OLD COPIES" in cluster.run("corvel", "status").stdout)
     assert b"placed at arden, brisk" in cluster.run("corvel", "cat", "genomes/EARLIER", code=1).stderr
-    [write] = eventually(lambda: cluster.run("corvel", "lost", "genomes").stdout).splitlines()[1:]
+    [write] = eventually(lambda: cluster.run("corvel", "lost", "genomes", code=None).stdout).splitlines()[1:]
     assert cluster.run("corvel", "lost", "genomes", "--get", write.split()[0], "-").stdout == b"bytes"
     corvel.check(b"EARLIER", b"SECRET")
     cluster.admin("place", "genomes", "--sites=arden,brisk", "--delete-old-copies=corvel", "--yes")
@@ -251,7 +251,7 @@ def test_an_operator_can_vouch_admit_and_declare_lost_in_a_placed_container(clus
     cluster.dev("heal")
     [log] = eventually(lambda: cluster.status("arden")["unshown"])
     cluster.admin("admit", f"{log['lane']}:{log['log']}")
-    eventually(lambda: b"withheld" in cluster.run("brisk", "ls", "genomes").stdout)
+    eventually(lambda: b"withheld" in cluster.run("brisk", "ls", "genomes", code=None).stdout)
 
     # Brisk hears that Arden has published a file, and gets only a part of it.
     cluster.admin("cap", "arden", "brisk", "1")
