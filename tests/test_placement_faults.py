@@ -119,6 +119,9 @@ def test_a_site_restored_to_before_it_was_taken_away_keeps_what_it_takes_for_pla
     with restored_afterwards(cluster, "corvel", tmp_path):
         place(cluster, "genomes")
         cluster.run("arden", "put", "--flush", "-", "genomes/SECRET")
+        # The backup may be from just before Corvel stored what Arden had published. Make it so.
+        for file in tmp_path.glob("corvel-*/data/placed/*/elsewhere*"):
+            file.unlink()
     cluster.connect("corvel", "genomes").put("taken", b"bytes")
     cluster.dev("heal")
     eventually(lambda: b"OLD COPIES" in cluster.run("corvel", "status").stdout)

@@ -10,8 +10,8 @@ use plait_model::access::ANY_CONTAINER;
 use plait_model::cut::Elsewhere;
 use plait_model::lost::{Form, Group, Id};
 use plait_model::status::{Placed, Status};
-use plait_model::topology::ZoneId;
-use plait_model::{Kind, LaneId, OrderKey, Path, Time};
+use plait_model::topology::{Departure, ZoneId};
+use plait_model::{Kind, LaneId, OrderKey, Path, Position, Time};
 use plait_protocol::wire::client::{Call, Value, ZoneChoice};
 
 use super::{LostWrite, LostWrites, unexpected};
@@ -25,6 +25,8 @@ pub struct Shipped {
     /// When the site left. A later write can have an earlier time, if its clocks are behind.
     left_at: Time,
     published: Elsewhere,
+    /// `None` in the default zone, whose batches leave the site without these writes.
+    departure: Option<Departure>,
 }
 
 impl Shipped {
@@ -33,7 +35,14 @@ impl Shipped {
             return Ok(false);
         }
         let step = reader.steps_from(path, write, 1).await?.steps.pop().filter(|step| step.key == write);
-        Ok(step.is_some_and(|step| self.published.0.values().any(|cut| cut.contains(step.position))))
+        Ok(step.is_some_and(|step| self.contains(step.position)))
+    }
+
+    /// Whether the write came from another site, or one has published it.
+    fn contains(&self, write: Position) -> bool {
+        self.departure.is_some_and(|it| {
+            write.lane.author().site != it.id || self.published.0.values().any(|cut| cut.contains(write))
+        })
     }
 }
 
@@ -150,7 +159,8 @@ impl Session {
             return Err(unexpected());
         };
         let lost = self.lost_in_its_zone().await?;
-        Ok(LostWrites { files: Some((lost.reader.list("", true)?, Shipped { left_at, published })), ..lost })
+        let shipped = Shipped { left_at, published, departure: self.source().1 };
+        Ok(LostWrites { files: Some((lost.reader.list("", true)?, shipped)), ..lost })
     }
 
     /// Clears [`Placed::has_old_copies`] where no running node has any.
