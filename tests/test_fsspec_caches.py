@@ -1,5 +1,6 @@
 """fsspec's caches lose no write, show the process its own, and keep a transaction whole."""
 
+import contextlib
 import gzip
 import multiprocessing
 import os
@@ -13,7 +14,6 @@ from fsspec.core import OpenFile, OpenFiles
 
 WHOLE = ["simplecache", "filecache"]
 any_cache = pytest.mark.parametrize("kind", [*WHOLE, "blockcache"])
-known_issue = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 
 
 @pytest.fixture
@@ -255,8 +255,7 @@ def test_cat_takes_a_generator(fs, cache, container):
     assert cache.cat(name for name in files) == cache.cat(path=iter(files)) == files
 
 
-@known_issue
-@pytest.mark.parametrize("kind", ["simplecache"])
+@any_cache
 @pytest.mark.parametrize("way", ["past", "link"])
 def test_a_cache_shows_a_change_past_it_or_through_a_link(fs, cache, container, way):
     fs.pipe(name := f"{container}/f", b"old")
@@ -266,8 +265,7 @@ def test_a_cache_shows_a_change_past_it_or_through_a_link(fs, cache, container, 
     assert read(cache, name) == b"new"
 
 
-@known_issue
-@pytest.mark.parametrize("kind", ["simplecache"])
+@pytest.mark.parametrize("kind", WHOLE)
 def test_a_download_hides_no_write_of_a_process_that_shares_the_folder(fs, cache, container, monkeypatch):
     fs.pipe(name := f"{container}/f", b"old")
     replace = os.replace
@@ -282,10 +280,67 @@ def test_a_download_hides_no_write_of_a_process_that_shares_the_folder(fs, cache
     assert read(cache, name) == b"new"
 
 
-@known_issue
-@pytest.mark.parametrize("kind", ["simplecache"])
+@any_cache
 def test_open_files_writes_inside_a_dir_file_system_over_a_cache(fs, cache, container):
     wrapper = fsspec.filesystem("dir", path=f"{container}/top", fs=cache)
     with OpenFiles([OpenFile(wrapper, f"{container}/f", "wb")], mode="wb", fs=wrapper) as (file,):
         file.write(b"new")
     assert fs.find(container) == [f"{container}/top/{container}/f"]
+    with OpenFiles([OpenFile(wrapper, f"{container}/f")], fs=wrapper) as (file,):
+        assert file.read() == b"new"
+
+
+@pytest.mark.parametrize("kind", WHOLE)
+def test_open_files_writes_with_its_compression_and_encoding(fs, kind, container):
+    name = f"{container}/f.gz"
+    with fsspec.open_files([f"{kind}::plait://{name}"], "wt", "gzip", "latin-1") as files:
+        files[0].write("é")
+    assert gzip.decompress(fs.cat(name)) == b"\xe9"
+
+
+@any_cache
+def test_every_read_of_a_cache_gives_the_present_bytes(fs, cache, container):
+    def listed(name):
+        with OpenFiles([OpenFile(cache, name)], fs=cache) as (file,):
+            return file.read()
+
+    name = f"{container}/f"
+    ways = [cache.cat, cache.cat_file, cache.head, lambda it: cache.cat_ranges([it], [-1], [None])[0]]
+    for number, way in enumerate((ways + [listed] * hasattr(type(cache), "open_many")) * 2):
+        fs.pipe(name, data := bytes([number]))
+        assert way(name) == data
+
+
+@pytest.mark.parametrize("kind", WHOLE)
+def test_a_read_only_folder_serves_a_copy_only_while_it_is_current(fs, cache, kind, container, tmp_path):
+    both = fsspec.filesystem(kind, fs=fs, cache_storage=[*cache.storage, str(tmp_path / "own")])
+    fs.pipe(name := f"{container}/f", b"old")
+    with cache.open(name) as first, both.open(name) as second:
+        assert first.name == second.name
+    both.pipe(name, b"new")
+    assert read(both, name) == b"new"
+
+
+@pytest.mark.parametrize("kind", WHOLE)
+def test_files_whose_copies_have_one_name_keep_their_own_bytes(fs, kind, container, tmp_path):
+    cache = fsspec.filesystem(kind, fs=fs, cache_storage=str(tmp_path), same_names=True, compression="infer")
+    for folder in "aba":
+        fs.pipe(name := f"{container}/{folder}/f.gz", gzip.compress(folder.encode()))
+        assert read(cache, name) == (tmp_path / "f.gz").read_bytes() == folder.encode()
+
+
+@pytest.mark.filterwarnings("ignore:the write to")
+@pytest.mark.parametrize("kind", [None, *WHOLE, "blockcache"])
+@pytest.mark.parametrize("folders", ["ab", "aa"])
+def test_two_dir_file_systems_have_transactions_at_once(fs, cache, container, folders):
+    first, second = (fsspec.filesystem("dir", path=f"{container}/{it}", fs=cache) for it in folders)
+    with first.transaction:
+        write(first, "1", b"first")
+        with second.transaction:
+            write(second, "2", b"second")
+            first.pipe("3", b"first")
+        with contextlib.suppress(KeyError), second.transaction:
+            second.pipe("4", b"second")
+            raise KeyError
+        assert fs.find(container) == [f"{container}/{folders[1]}/2"]
+    assert sorted(name[-1] for name in fs.find(container)) == ["1", "2", "3"]

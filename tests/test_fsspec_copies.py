@@ -1,11 +1,18 @@
 """fsspec's `get` and `copy` give whole files of the right kind, from one cut."""
 
+import multiprocessing
 import os
+import shutil
+import signal
+import subprocess
+import sys
 
 import fsspec
 import pytest
 from fsspec.callbacks import Callback
 from harness import noise
+
+known_issue = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 
 
 @pytest.fixture
@@ -34,6 +41,98 @@ def test_a_download_changes_a_local_file_only_once_it_is_whole(fs, container, tm
     assert old.read_bytes() == data and target.samefile(old)
     assert (old.stat().st_mode & 0o777, os.getxattr(old, "user.sample")) == (0o640, b"7")
     assert set(tmp_path.iterdir()) == {old, target}
+
+
+DOWNLOAD = """
+import os, resource, signal, sys, fsspec
+
+class Limit(fsspec.Callback):
+    def relative_update(self, inc):
+        self.value += inc
+        if self.value == self.size:  # From now on, a write of the file's second half fails or kills.
+            signal.signal(signal.SIGXFSZ, getattr(signal, sys.argv[4]))
+            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+            resource.setrlimit(resource.RLIMIT_FSIZE, (self.size // 2,) * 2)
+
+fsspec.filesystem("plait", config=sys.argv[1]).get_file(*sys.argv[2:4], callback=Limit())
+"""
+
+
+@pytest.mark.parametrize("names, action", [(1, "SIG_DFL"), (1, "SIG_IGN"), (2, "SIG_IGN")])
+def test_a_downloads_last_step_leaves_a_whole_file(fs, cluster, container, tmp_path, names, action):
+    fs.pipe(name := f"{container}/f", data := noise(1 << 20))
+    (old := tmp_path / "old").write_bytes(b"the only copy")
+    if names == 2:
+        (tmp_path / "link").hardlink_to(old)
+    done = subprocess.run([sys.executable, "-c", DOWNLOAD, cluster.config("arden"), name, old, action])
+    assert old.read_bytes() == (b"the only copy" if done.returncode else data)
+
+
+def interrupt(*_):
+    raise KeyboardInterrupt
+
+
+def kill(*_):
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+@pytest.mark.parametrize("fault", [interrupt, pytest.param(kill, marks=known_issue)])
+def test_a_download_into_a_linked_file_is_never_cut_short(fs, container, tmp_path, fault):
+    fs.pipe(name := f"{container}/f", b"new bytes")
+    (old := tmp_path / "old").write_bytes(b"the only copy")
+    (tmp_path / "link").hardlink_to(old)
+    copy = shutil.copyfileobj
+
+    def copy_some(source, target):
+        shutil.copyfileobj = copy
+        target.write(source.read(3))
+        target.flush()
+        fault()
+
+    def download():
+        shutil.copyfileobj = copy_some
+        fs.get_file(name, old)
+
+    child = multiprocessing.get_context("fork").Process(target=download)
+    child.start()
+    child.join()
+    assert child.exitcode and old.read_bytes() in (b"the only copy", b"new bytes")
+
+
+def test_a_download_reaches_a_file_that_is_open(fs, container, tmp_path):
+    fs.pipe(name := f"{container}/f", data := noise(1 << 20))
+    with open(tmp_path / "output", "w+b") as output:
+        os.pwrite(output.fileno(), b"after a hole", 1 << 19)
+        fs.get_file(name, output.name)
+        assert output.read() == data
+
+
+ARROW_COPY = """
+import sys, {}, fsspec
+from pyarrow.fs import FSSpecHandler, PyFileSystem, SubTreeFileSystem, copy_files
+
+def refuse(file):
+    raise plait.QuotaError("no room")
+
+plait.filesystem._outputs.WriteFile._save = refuse
+config, container, tree = sys.argv[1:]
+fs = fsspec.filesystem("plait", config=config)
+for target in fs, SubTreeFileSystem(container, PyFileSystem(FSSpecHandler(fs))):
+    for source, name in (tree, "tree"), (tree + "/f", "file"):
+        for use_threads in True, False:
+            try:
+                copy_files(source, container + "/" + name, None, target, use_threads=use_threads)
+            except plait.QuotaError:
+                print("raised")
+"""
+
+
+@pytest.mark.parametrize("imports", ["pyarrow.fs, plait.filesystem", "plait.filesystem, pyarrow.fs"])
+def test_pyarrows_copy_raises_the_error_of_a_close(cluster, container, tmp_path, imports):
+    (tmp_path / "f").write_bytes(b"calls")
+    command = [sys.executable, "-c", ARROW_COPY.format(imports), cluster.config("arden"), container, tmp_path]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.stdout.split() == ["raised"] * 8, done.stderr
 
 
 def test_a_download_to_a_descriptor_reaches_its_open_file(fs, container, tmp_path):
@@ -76,11 +175,15 @@ def test_a_single_copy_refuses_a_file_that_a_directory_hides(cluster, container,
             copy(f"{container}/a", target)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue")
-def test_a_copy_refuses_a_link_that_a_directory_hides(fs, container):
+@pytest.mark.parametrize("target", ["target", "nowhere"])
+def test_a_copy_refuses_a_link_that_a_directory_hides(fs, container, tmp_path, target):
     session = fs.session(container)
     session.put("tree/target", b"file")
-    session.symlink("target", "tree/a")
+    session.symlink(target, "tree/a")
     session.put("tree/a/b", b"below")
     with pytest.raises(ValueError, match="and a directory"):
         fs.cp_file(f"{container}/tree/a", f"{container}/copy")
+    for copy, to in (fs.copy, f"{container}/copy"), (fs.get, str(tmp_path / "copy")):
+        with pytest.raises(ValueError, match="and a directory"):
+            copy(f"{container}/tree", to, recursive=True)
+    assert fs.find(container) == [f"{container}/tree/a/b", f"{container}/tree/target"]

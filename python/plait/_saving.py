@@ -77,6 +77,7 @@ class SavedOnClose:
     _cut: BaseException | None = None
     """What ended a `watched` method."""
     _was_dropped = False
+    _on_failed_close: Callable[[BaseException], None] = staticmethod(lambda _: None)
 
     def _begin(self, name: str) -> None:
         self._name, self._pid = name, os.getpid()
@@ -123,7 +124,8 @@ class SavedOnClose:
                         self._save()
                 elif intent and (self._cut or self._is_changed()):
                     self._act_on(failure or intent.judge(self._was_dropped))
-            except BaseException:
+            except BaseException as error:
+                self._on_failed_close(error)
                 if self._was_dropped:  # Nobody sees what a finaliser raises, so the debt stays.
                     intent = None
                 raise

@@ -130,7 +130,6 @@ class AppendFile(ReadsToo):
             finally:
                 self._is_sending = False
                 self._settle_debt()
-                self.after_change()
 
     def flush(self, force: bool = False) -> None:
         with self._lock():

@@ -16,9 +16,9 @@ from .._forks import Lock, before_exit
 from .._saving import SavedOnClose, keep_and_tell, watched
 from .._streams import Writer
 from ..errors import LinkError
-from . import _outdated
 from ._base import Base, is_ours
 from ._compression import wrap_compressors
+from ._current import held
 from ._layers import layers
 from ._listings import MISSING
 from ._outputs import WriteFile
@@ -78,19 +78,15 @@ class CachedFile(SavedOnClose, _Plain):
         if self.autocommit:
             self._upload()
         else:
-            _outdated.held[self._copy, self.path] = self
+            held[self._copy, self.path] = self
 
     def _upload(self) -> None:
         below, name = layers(self.fs, self.path)[-1]
-        try:
-            if self._staged:
-                self._staged.commit()
-            else:  # Single names would put the file inside a directory at its path.
-                below.put([self.fn], [name], **self.kwargs)
-            self._is_uploaded = True
-        finally:
-            _outdated.outdate(self.fs, self.path)
-            _outdated.drop(self._copy)  # With `open_files`, `fs` is the layer below the cache.
+        if self._staged:
+            self._staged.commit()
+        else:  # Single names would put the file inside a directory at its path.
+            below.put([self.fn], [name], **self.kwargs)
+        self._is_uploaded = True
         # The other end of a pickle or a fork may still save it too.
         if self._pid == os.getpid() and not (self._is_handed_over or self._is_unpickled):
             with contextlib.suppress(FileNotFoundError):
@@ -203,7 +199,6 @@ def _new_file(kind: type, fs: object = None, *_: Any, **__: Any) -> Any:
 
 def guard_cached_writes() -> None:
     """Leaves other file systems' files alone."""
-    commit_many = cached.WholeFileCacheFileSystem.commit_many
     complete_plainly = cached.WriteCachedTransaction.complete
     start_plainly = cached.WriteCachedTransaction.start
     attribute = cached.CachingFileSystem.__getattribute__
@@ -211,16 +206,6 @@ def guard_cached_writes() -> None:
     def __getattribute__(self: Any, name: str) -> Any:
         found = attribute(self, name)
         return CheckedTransaction if found is Transaction and is_ours(self) else found
-
-    def commit_each(self: Any, files: list[Any]) -> None:
-        if not is_ours(self):
-            commit_many(self, files)
-            return
-        try:
-            for file in files:
-                file.commit()
-        finally:
-            give_up(files, "another file that was opened with it failed")
 
     def start_noted(self: Any) -> None:
         start_plainly(self)
@@ -232,7 +217,6 @@ def guard_cached_writes() -> None:
 
     cached.CachingFileSystem.__getattribute__ = __getattribute__
     _Plain.__new__ = staticmethod(_new_file)
-    cached.WholeFileCacheFileSystem.commit_many = commit_each
     cached.WriteCachedTransaction.start = start_noted
     cached.WriteCachedTransaction.complete = complete_checked
 

@@ -35,6 +35,34 @@ def joining(fs: Any, transaction: Any) -> Any:
     return stand_in
 
 
+def guard_cache_transactions() -> None:
+    """A cache passes these writes on, so its transaction would not hold them back."""
+    attribute = CachingFileSystem.__getattribute__
+
+    def write(cache: Any, name: str, /, *args: Any, **options: Any) -> Any:
+        holder = in_transaction(cache)
+        if not holder or (holder is cache and name.startswith("pipe")):  # That opens files through the cache.
+            return attribute(cache, name)(*args, **options)
+        return getattr(joining(cache.fs, holder.transaction), name)(*args, **options)
+
+    def __getattribute__(self: Any, name: str) -> Any:
+        return (
+            functools.partial(write, self, name)
+            if name in WRITES and is_ours(self)
+            else attribute(self, name)
+        )
+
+    CachingFileSystem.__getattribute__ = __getattribute__
+
+
+class _OthersInstances(dict[str, Any]):
+    """fsspec gives one `DirFileSystem` to all who ask for a folder. They must not share a transaction."""
+
+    def __setitem__(self, token: str, fs: Any) -> None:
+        if not is_ours(fs):
+            super().__setitem__(token, fs)
+
+
 def guard_dir_transactions() -> None:
     """`DirFileSystem` passes all writes on, so its transaction would hold none back."""
 
@@ -52,5 +80,6 @@ def guard_dir_transactions() -> None:
 
     for name in "open", *WRITES:
         guard(name)
+    DirFileSystem._cache = _OthersInstances(DirFileSystem._cache)
     plain = DirFileSystem.transaction_type
     DirFileSystem.transaction_type = property(lambda self: CheckedTransaction if is_ours(self) else plain)

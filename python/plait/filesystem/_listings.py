@@ -1,5 +1,6 @@
 """What exists. Unlike fsspec's own methods, these never take an error for a missing file."""
 
+import functools
 import hashlib
 import re
 import sys
@@ -82,12 +83,8 @@ class Listings(Base):
                         dirs[name] = view.stat(stat.path, follow_symlinks=True).path
                     elif stat and stat.is_dir:
                         dirs[name] = stat.path
-                ranges = {name: (_args.path(path), 0, 0) for name, path in dirs.items() if path}
-                for name, file in zip(ranges, view._reader().get_ranges([*ranges.values()]), strict=True):
-                    if file is not None:
-                        raise InvalidError(
-                            f"{name!r} is both a file and a directory; rename or remove the file"
-                        )
+                for name in _hiding(view, dirs):
+                    raise InvalidError(f"{name!r} is both a file and a directory; rename or remove the file")
 
     def islink(self, path: str) -> bool:
         return self._kind(path, follow=False) == "symlink"
@@ -200,6 +197,20 @@ class Listings(Base):
         return sum(sizes.values()) if total else sizes
 
 
+def _hiding(view: Reading, dirs: dict[str, str]) -> Iterator[str]:
+    """The names of those directories whose path a file or a link has too."""
+    reader = view._reader()
+    bare = functools.cache(lambda: reader.identity(b""))
+    for (name, path), found in zip(
+        dirs.items(), reader.small_files(_args.paths(dirs.values()), 0), strict=True
+    ):
+        # Such a directory has no record, and so no time, but the identity of what it hides.
+        if found and not found[0].mtime_ns and reader.identity(_args.path(path)) != bare():
+            beside = view.list(path.rpartition("/")[0])
+            if any(it.path == path and not it.is_dir for it in beside):
+                yield name
+
+
 def describe(stat: Stat, name: str) -> Info:
     kind = {"symlink": "link", "fifo": "other", "socket": "other"}.get(stat.kind, stat.kind)
     details = {"size": stat.size, "type": kind, "mtime": stat.mtime, "mode": stat.mode, "meta": stat.meta}
@@ -217,7 +228,9 @@ def _describe_all(
         dirs = view.stat_many([stat.path for stat in stats if stat.is_dir])
         dated = {stat.path: stat for stat in dirs if stat}
         stats = [dated.get(stat.path, stat) for stat in stats]
-    for stat in stats:
+    links_as_found = view.stat_many([stat.path for stat in stats if stat.is_symlink])
+    hiding = {stat.path: stat for stat in links_as_found if stat and stat.is_dir}
+    for stat in (hiding.get(it.path, it) for it in stats):
         info = _describe_at(view, stat, f"{name}/{stat.path[skip:]}")
         # A reader would skip a link that cannot be followed. If it wants that file, it must fail.
         yield info | {"type": "file"} if enters_links and info["type"] == "link" else info

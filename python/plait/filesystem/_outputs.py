@@ -2,7 +2,6 @@
 
 import contextlib
 import io
-from collections.abc import Callable
 from typing import Any
 
 from fsspec.spec import AbstractBufferedFile
@@ -16,9 +15,6 @@ from ._base import Base
 
 class ReadsToo(AbstractBufferedFile):
     """A file that is written and, with `+` in its mode, read."""
-
-    after_change: Callable[[], None] = staticmethod(lambda: None)
-    """Called whenever the file at the site may have changed."""
 
     def readable(self) -> bool:
         return "+" in self.mode and not self.closed
@@ -122,8 +118,6 @@ class WriteFile(OutputFile, ReadsToo):
             self._output.commit(is_new, self.is_claimed)
         except StaleError:
             raise StaleError(f"{self.path!r} has changed since it was opened") from None
-        finally:
-            self.after_change()
         self._output = None
         if not self.is_one_of_many:
             self.fs._settle(self.session)

@@ -1,4 +1,4 @@
-"""fsspec's caches end every write with a put of their own copy. Modes "a", "x" and "r+" pass them by."""
+"""How a cache opens files. It ends each write with a put of its copy, so "a", "x" and "r+" pass it by."""
 
 import contextlib
 from typing import Any
@@ -7,8 +7,8 @@ from fsspec.implementations import cached
 
 from ..errors import InvalidError
 from ._base import Base, is_ours
+from ._current import open_current
 from ._layers import in_transaction, layers
-from ._outdated import outdate
 
 
 def _depends_on_file(mode: str) -> bool:
@@ -22,20 +22,20 @@ def _open_below(cache: Any, path: str, mode: str, **options: Any) -> Any:
     if in_transaction(cache):
         # An update would join the transaction of the lowest layer.
         options["autocommit"] = mode[0] == "r"
-    file = below._open(name, mode, **options)
-    file.after_change = lambda: outdate(cache, path)
-    return file
+    return below._open(name, mode, **options)
 
 
-def guard_cached_updates() -> None:
+def guard_cached_opens() -> None:
     whole = cached.WholeFileCacheFileSystem
 
     def guard(kind: Any) -> None:
         open_plainly = kind._open
 
         def open_file(self: Any, path: str, mode: str = "rb", **options: Any) -> Any:
-            if not is_ours(self) or (mode[0] == "r" and "+" not in mode):
+            if not is_ours(self):
                 return open_plainly(self, path, mode, **options)
+            if mode[0] == "r" and "+" not in mode:
+                return open_current(self, path, **options)
             is_direct = _depends_on_file(mode) or not isinstance(self, whole)
             file = (_open_below if is_direct else open_plainly)(self, path, mode, **options)
             if holder := in_transaction(self):
@@ -49,8 +49,9 @@ def guard_cached_updates() -> None:
     open_many, commit_many = whole.open_many, whole.commit_many
 
     def open_each(self: Any, files: Any, **options: Any) -> Any:
-        if not (is_ours(self) and (_depends_on_file(files.mode) or in_transaction(self))):
+        if not is_ours(self):
             return open_many(self, files, **options)
+        # Only each file knows its codecs and the layers above the cache.
         # The list then closes them, as it does without a cache.
         with contextlib.ExitStack() as on_failure:
             opened = [on_failure.enter_context(file) for file in files]
@@ -58,8 +59,7 @@ def guard_cached_updates() -> None:
         return opened
 
     def commit_copies(self: Any, files: list[Any]) -> None:
-        are_copies = all(isinstance(file, cached.LocalTempFile) for file in files)
-        if not is_ours(self) or (are_copies and not in_transaction(self)):
+        if not is_ours(self):
             commit_many(self, files)
 
     guard(cached.CachingFileSystem)

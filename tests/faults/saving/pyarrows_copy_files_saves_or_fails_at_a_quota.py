@@ -1,4 +1,4 @@
-# also: call; xfail
+# also: call
 """A job uploads its results with `pyarrow.fs.copy_files`, and the container's quota has no room for one of
 them. The call or the process must fail, as they do on a full local disk, unless every file is there. In
 the control the quota is large enough. With `call`, the call itself must fail."""
