@@ -65,10 +65,11 @@ def test_a_cache_shows_each_kind_of_change_that_went_through_it(fs, cache, conta
 
 
 @pytest.mark.parametrize("kind", WHOLE)
-def test_a_changed_file_is_cached_again(fs, cache, container):
+def test_a_changed_file_is_cached_again(fs, cache, container, monkeypatch):
     cache.pipe(name := f"{container}/f", b"own")
     assert cache.cat(name) == b"own"
-    fs.pipe(name, b"past the cache")
+    for download in "get", "get_file", "_open":
+        monkeypatch.setattr(fs, download, lambda *_, **__: pytest.fail("it was downloaded again"))
     assert cache.cat(name) == read(cache, name) == b"own"
 
 
