@@ -51,7 +51,8 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K43 | A restored site with an old topology denies files | Fixed, except for snapshots of volumes |
 | K44, K142 | Hard links part under plain writes or at two sites | Open; it needs file ids |
 | K45, K54, K55 | `sendfile`'s zeros, and untraced appends | Open, with marked tests; argued |
-| K46, K48, K50, K52 | A directory's `flock`, a marker after `ENOSPC`, exit codes of other programs | Open; a fix is left to try ([how](no-fix.md)) |
+| K46, K48, K50 | A directory's `flock`, a marker after `ENOSPC`, exit codes of other programs | Open; a fix is left to try ([how](no-fix.md)) |
+| K52 | pyarrow's `copy_files` hides a refusal | [Fixed](bugs/saving/pyarrows_copy_files_saves_or_fails_at_a_quota.md) |
 | K60 | `make` misses another site's change | [Shown to have no fix](no-fix.md#make-and-mtimes) |
 | K47, K58, K63, K64 | A lock with two holders, a rename's false error, a wrong status | Not tried |
 | K49 | A marker follows a dropped append | Not reproduced. One half was changed by reading, and the other not tried |
@@ -83,8 +84,6 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 
 - A follower that is busy skips a file which was rewritten or deleted between two of its looks.
 - Behind `/dev/fd/N`, a mount's `SEEK_END` can give the end from before another mount's truncation.
-- A kill or a full disk during the last, local step of fsspec's `get` leaves an existing file half written.
-- Two `DirFileSystem`s over one cache cannot have transactions at once. A read-only cache folder gives old bytes after a write.
 - A site that got a misplaced batch whole gives its entries back stripped, and not marked as emptied.
 - A waiting site does not ask an empty one again once that has been vouched for.
 - An interrupted `declare-lost` cannot be made to salvage again.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Twelve open bugs were put aside on an argument that nothing could fix them. A second reader tried to refute each, by reasoning. Only the probe of pyarrow was run, and no fix below is built.
+Twelve open bugs were put aside on an argument that nothing could fix them. A second reader tried to refute each, by reasoning. Only the probe of pyarrow was run. A fix below is built only where it says so.
 
 An argument stands only if every way out breaks one of the [five promises](../docs/guarantees.md), or the rule that no write waits for another site. A fix may cost speed or availability, or be a clear refusal.
 "Local writes continue" is taken to cover creating, appending and overwriting with ordinary tools. It does not cover a call whose purpose is to exclude others. Locks and conditions fail in a split site already.
@@ -17,7 +17,7 @@ An argument stands only if every way out breaks one of the [five promises](../do
 | K46 | [`flock` on a directory](#flock-on-a-directory) | Falls |
 | K48 | [A marker after `ENOSPC`](#a-marker-after-enospc) | Falls |
 | K50 | [Apptainer's exit code](#apptainers-exit-code) | Falls |
-| K52 | [pyarrow's `copy_files`](#pyarrows-copy_files) | Falls |
+| K52 | [pyarrow's `copy_files`](#pyarrows-copy_files) | Falls, and is fixed |
 | K60 | [`make` and mtimes](#make-and-mtimes) | Stands |
 | K129, K130 | [Conditions and unseen writes](#conditions-and-unseen-writes) | Stands for two sites' `O_EXCL`. Falls for the rest |
 
@@ -128,7 +128,7 @@ The likeness to a local disk is not exact either: the mount also drops queued wr
 **Attempt.** With pyarrow 27 and a file whose `close` raises, the call returned for a file and for a tree, with and without threads. It never called `flush`.
 But `copy_files` is a Python function, which looks up `_copy_files` and `_copy_files_selector` in its module at each call. Plait already wraps parts of fsspec and of Python for the same purpose.
 
-**Left to try.** Wrap those two once `pyarrow.fs` is imported, and raise the error of any close below the target that failed meanwhile with nobody to raise to.
+**Built.** Plait wraps those two once `pyarrow.fs` is imported, and raises the error of any close that failed in the call.
 
 **Cost.** It leans on two private names, and needs a hook for a later import.
 

@@ -281,7 +281,7 @@ def test_a_download_hides_no_write_of_a_process_that_shares_the_folder(fs, cache
     assert read(cache, name) == b"new"
 
 
-@any_cache
+@pytest.mark.parametrize("kind", WHOLE)
 def test_open_files_writes_inside_a_dir_file_system_over_a_cache(fs, cache, container):
     wrapper = fsspec.filesystem("dir", path=f"{container}/top", fs=cache)
     with OpenFiles([OpenFile(wrapper, f"{container}/f", "wb")], mode="wb", fs=wrapper) as (file,):

@@ -12,7 +12,7 @@ That also covers `pipe`, `put`, `copy`, `mv`, `rm` and `touch`, which had all le
 Dropping the copy after each flush was not enough, by reasoning: another thread's download can end after the drop, and a cache cannot list its copies of a tree.
 `blockcache::` reads a changed file past the cache, since its stored list of blocks would outlast the copy.
 
-A cache still knows files only by name. It misses a change that was made past it, or through a link.
+That missed a change past the cache or through a link, so [a check of versions](a_cache_shows_a_change_past_it_or_through_a_link.md) has replaced it.
 
 **Cost.** The process remembers each name that it has changed through a cache. Threads that open one cached file take turns.
 

@@ -1,0 +1,16 @@
+# fsspec's `get` could leave its local target half written
+
+**Found by.** A reading of the fix for targets that are open.
+
+**How it showed.** A kill, Ctrl-C or a full disk in the last step left neither the old bytes nor the new.
+
+**Cause.** The finished download was copied into the emptied file. A rename had been tried first, and left a program that had the file open with the old bytes.
+
+**Fix.** The download is renamed where nobody can tell: the file has one name, Linux grants a write lease, which shows that nobody has it open, and its owner and attributes can be kept.
+Otherwise its space is taken first, it is overwritten without being emptied, and an interrupted copy is finished.
+
+**Still open.** A kill during that overwrite, or a full disk that copies on write, leaves a mixture. Linux has no general call that swaps the bytes of an inode at once. A copier process of its own would outlast most kills, and is not tried.
+
+**Cost.** A file that is overwritten has its new part written twice. One that is renamed gets a new inode number.
+
+**Test.** The test of this name, and `test_a_download_into_a_linked_file_is_never_cut_short`, whose kill is expected to fail.
