@@ -7,6 +7,8 @@
 
 **Cause.** The administrator's put of a salvaged file is exempt from the check for room, but not from quotas.
 
-**Fix.** Open. Not tried. Raise the quota before `declare-lost`, or save the file from `plait lost`.
+**Fix.** One rule, `Op::salvages`, exempts it from both. The put stores no bytes.
+
+**Cost.** The container can end up over its quota, and then takes no new files until some are deleted.
 
 **Test.** `tests/faults/operator/a_rotated_log_is_salvaged_whatever_its_quota.py`.

@@ -13,6 +13,6 @@ at an earlier path. The new put names the stored blocks, and a full site takes i
 
 **Cost.** The command reads the index of each container, twice if it finds a rename. Each 4,096 pieces of a salvaged file take a pass over all of them. A partly lost upload gets such a file too, since a copy's put looks the same.
 
-**What is left.** If the command is killed after the declaration, or the site serves no reads then, only `plait lost` has the bytes. So it is for the later parts of a file of over a million pieces.
+**What is left.** Only `plait lost` has the later parts of a file of over a million pieces.
 
 **Test.** The case of this name.

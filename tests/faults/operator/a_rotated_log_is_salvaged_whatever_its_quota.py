@@ -1,6 +1,6 @@
-# xfail
 """Arden flushes a log, appends more than fits at Brisk, rotates it, and is lost. The container has as many files as its quota allows.
-Once the loss is declared, the flushed part of the log must be in some file or snapshot at Brisk. With `control`, there is no quota."""
+Once the loss is declared, the flushed part of the log must be in some file or snapshot at Brisk.
+So it must after a second run of the command, if the first has left no such file. With `control`, there is no quota."""
 
 import os
 import sys
@@ -74,5 +74,16 @@ while "the flushed part" not in (found := look()).values() and now() < began + 1
 listed = [(it.path, it.size) for it in at("brisk").lost()]
 check(
     "Brisk's files and snapshots", "the flushed part" in found.values(), f"{found}; `plait lost` has {listed}"
+)
+
+with at("brisk") as session:
+    for path in (it for it in found if ".salvaged-" in it and not it.startswith("@")):
+        session.delete(path)
+again = run("plait", "admin", "declare-lost", "--yes", CLUSTER, lane)
+found = look()
+check(
+    "a second run",
+    again.returncode == 0 and "the flushed part" in found.values(),
+    f"{found}; {again.stderr}",
 )
 verdict("the flushed part of the log in some file or snapshot")

@@ -128,7 +128,8 @@ impl Guard {
                 }
                 let decide =
                     |quota| self.accounts.decide(cx, voter, (&container, quota), &mut client.spender, &op);
-                match policy.quota(&container).map_or(Decision::Admit, decide) {
+                let is_exempt = client.who.admin && op.salvages();
+                match policy.quota(&container).filter(|_| !is_exempt).map_or(Decision::Admit, decide) {
                     Decision::Admit => {
                         client.admitted(cx, &op);
                         self.depths.admitted(cx.now(), &container, &op);

@@ -9,7 +9,7 @@ use plait_model::change::Payload;
 use plait_model::cut::EVERY_LOG;
 use plait_model::history::{AsOf, HistoryQuery, Steps};
 use plait_model::late::{Fate, Fills};
-use plait_model::lost::{Hidden, LostQuery};
+use plait_model::lost::{Hidden, LostQuery, salvaged};
 use plait_model::page::Pages;
 use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat, Voided};
 use plait_model::retained::Claim;
@@ -129,6 +129,13 @@ impl Op {
     /// can follow. That takes no more room than they do.
     pub fn only_keeps_dir(&self) -> bool {
         matches!(self.edits[..], [Edit { change: Change::EnsureDir { .. }, .. }]) && self.payload.is_none()
+    }
+
+    /// It gives a path to stored bytes that a loss has left in no file. From an administrator it needs no room or quota.
+    pub fn salvages(&self) -> bool {
+        self.source.is_some()
+            && self.payload.is_none()
+            && matches!(&self.edits[..], [edit] if salvaged::is_path(&edit.path))
     }
 
     /// Whether it may add bytes or a file to its container.

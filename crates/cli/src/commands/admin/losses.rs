@@ -52,6 +52,14 @@ impl DeclareLost {
             }
         }
         let listed = self.listed(&statuses, |_| true);
+        if listed.is_empty() {
+            for zone in cluster.zones(None).await {
+                if zone.topology.lost.iter().any(|lost| self.has_declared(lost)) {
+                    show::line(format_args!("that range of lane {lane} is declared lost already"))?;
+                    return salvage::resume(&zone).await;
+                }
+            }
+        }
         ensure!(
             !listed.is_empty(),
             "no site reports such a range of lane {lane} as missing; see `plait status`"
@@ -92,6 +100,13 @@ impl DeclareLost {
             salvage::run(&cluster.zone(zone).await).await;
         }
         if ends { self.describe_end(&statuses) } else { Ok(()) }
+    }
+
+    /// Whether an earlier run of this command, which may have been cut short, had files to salvage for `lost`.
+    fn has_declared(&self, lost: &Lost) -> bool {
+        lost.lane == self.lane
+            && lost.time != Lost::NEVER_SHOWN
+            && self.start.is_none_or(|start| lost.range.contains(&start))
     }
 
     /// What the sites list of the lane, of the kind that `is_meant`.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::access::Shown;
-use plait_model::lost::salvaged;
 use plait_model::retained::Claim;
 use plait_model::{Change, Container, Cut, Deps, LaneId, NodeId, Offset, Piece, SessionId, Time};
 use plait_protocol::wire::client::{Edit, Op, Reply};
@@ -351,8 +350,7 @@ fn check_room(cx: &Context, full_since: Option<Now>, writer: &Writer, op: &Op) -
     };
     let adds = (op.source.is_some() && (op.snapshot || op.more)) || !op.edits.iter().all(removes);
     // It is a full site that lacks the bytes of a lost one.
-    let salvages = writer.is_admin
-        && matches!(&op.edits[..], [edit] if op.source.is_some() && salvaged::is_path(&edit.path));
+    let salvages = writer.is_admin && op.salvages();
     let needs_room =
         op.payload.is_some() || (adds && !salvages && !writer.log.mid_change && !op.only_keeps_dir());
     // A node that seems silent may have room, and be heard again in a moment.
