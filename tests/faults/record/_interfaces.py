@@ -29,7 +29,7 @@ class Python:
 
     @property
     def session(self):
-        if not self._session or self._session.closed:
+        if not self._session or self._session._link.connection().has_ended():
             self._session = at(self.site, self.container, timeout=TIMEOUT)
         return self._session
 

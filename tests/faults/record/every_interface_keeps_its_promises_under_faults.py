@@ -7,6 +7,7 @@ It takes `seed=N`, `rounds=N` (of all faults), `faults=all` or `faults=NAME,NAME
 import collections
 import contextlib
 import json
+import os
 import random
 import sys
 import threading
@@ -33,6 +34,7 @@ MOUNTS = {"open": ["arden", *SITES], "placed": HOMES["placed"]}
 SECRET = "only-at-its-sites"
 """It is in the names and the bytes of the placed container's trees."""
 
+os.environ["TMPDIR"] = str(TMP)  # For the files that a full site refuses.
 (folder := Path(OPTIONS["keep"]).resolve()).mkdir()
 record, rng = Record(folder), random.Random(OPTIONS["seed"])
 
