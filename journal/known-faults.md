@@ -91,4 +91,5 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 
 ## Seen once, and not traced
 
+- A mount's `link` hung for 30 s and gave `EIO`, just after a node's restart. [The checker of all interfaces](checking-all-interfaces.md#what-it-found) saw that twice.
 - A mount's write took 13 s after the cutter was killed, in `test_open_files_names_and_locks_hold_while_nodes_die_and_holders_stall`. The machine's load was 150, and explains 6 s.
