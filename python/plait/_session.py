@@ -20,6 +20,7 @@ from ._saving import check_metadata
 from ._streams import Writer
 from .errors import (
     ConfigError,
+    DeniedError,
     Error,
     ExistsError,
     InvalidError,
@@ -95,14 +96,19 @@ class Session(Reading, Historical):
             raise InvalidError('bad path "": it is empty')
         return self._places([path], purpose)[0]
 
+    def _place_to_make(self, path: Path, purpose: Purpose) -> Place:
+        """It looks again at a name that is taken, since another session may just have given that up."""
+        with contextlib.suppress(ExistsError, IsDirectoryError, NotDirectoryError):
+            if not (place := self._place(path, purpose)).stat or self._link.cut:
+                return place
+        with contextlib.suppress(DeniedError):  # A reader may make sure of a directory too.
+            self._link.connection().await_returned()
+        return self._place(path, purpose)
+
     def _new_place(self, path: Path) -> Place:
         """The place for a file that must not exist yet."""
-        with contextlib.suppress(ExistsError, IsDirectoryError, NotDirectoryError):
-            return self._place(path, "new")
-        # Another session may just have given the name up.
-        self._link.connection().await_returned()
         with contextlib.suppress(ExistsError, IsDirectoryError):
-            return self._place(path, "new")
+            return self._place_to_make(path, "new")
         raise _from_errno(errno.EEXIST, decode(_args.path(path)))
 
     def _upload(self, path: str, attrs: _args.Attrs, occupant: Occupant) -> _native.Upload:
@@ -188,7 +194,7 @@ class Session(Reading, Historical):
 
     def symlink(self, target: Path, path: Path) -> None:
         """Makes `path` a symbolic link to `target`. The order is that of `os.symlink`."""
-        text, place = _args.path(target), self._place(path, "link")
+        text, place = _args.path(target), self._place_to_make(path, "link")
         self._link.connection().write(_args.path(place.path), _args.attrs("symlink"), text)
 
     def set_attrs(

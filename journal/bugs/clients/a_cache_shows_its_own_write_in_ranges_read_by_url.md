@@ -6,8 +6,8 @@
 
 **The promise.** A cache [shows what the process has changed through it by that name](../../../docs/fsspec.md#open-files).
 
-**Cause.** fsspec's `cat_ranges` does not strip the protocol, so it keeps a second copy under the whole URL. `_current` in `_outdated.py` drops only the copy of the stripped name.
+**Cause.** fsspec's `cat_ranges` does not strip the protocol, so it keeps a second copy under the whole URL. Plait dropped only the copy of the stripped name.
 
-**Fix.** Open. Leave out `plait://`.
+**Fix.** Every read strips the name, and [checks its copy's version](../together/a_cache_shows_a_change_past_it_or_through_a_link.md).
 
-**Test.** The case of this name, expected to fail.
+**Test.** The case of this name.

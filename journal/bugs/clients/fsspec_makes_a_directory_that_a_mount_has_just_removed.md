@@ -8,6 +8,10 @@
 
 **Cause.** `makedirs` gives up at a first look, whose view has only what is published. `create` looks again with all that is acknowledged.
 
-**Fix.** Open.
+With `exist_ok`, it returned and made nothing, in 58 of 60 rounds. A session's `symlink` failed likewise.
 
-**Test.** The case of this name, expected to fail.
+**Fix.** All of them share `create`'s second look.
+
+**Cost.** `makedirs` of an existing directory, and a `symlink` that replaces a file, wait until the site shows the writes that have returned.
+
+**Test.** The case of this name.

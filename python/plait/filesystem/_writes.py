@@ -185,7 +185,7 @@ class Writes(Reads):
         if not inner:
             session._is_known = True  # A container needs no making.
             return
-        place, there = session._place(inner, "directory")
+        place, there = session._place_to_make(inner, "directory")
         if there and not exist_ok:
             raise _from_errno(errno.EEXIST, path)
         if not exist_ok:

@@ -1,4 +1,3 @@
-# xfail
 """`simplecache` shows what was written through it, also to `cat_ranges` of a name that begins with `plait://`.
 
 The control's name has no protocol.
