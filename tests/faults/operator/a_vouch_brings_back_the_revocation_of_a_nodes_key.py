@@ -1,4 +1,3 @@
-# xfail
 """A cluster's only site is backed up. A node's key is then replaced and revoked by `rotate --finish`. The site is restored, and `vouch`
 brings it the deployment directory's revocations. A node that starts with the revoked key must stay shut out, and so get no data.
 In the control the backup is made after the revocation."""

@@ -125,11 +125,13 @@ impl Register {
     /// Its revocations, for the cluster.
     pub fn policy(&self) -> Result<Policy, ConfigError> {
         let names = self.revoked_names.iter().map(|(name, &time)| (Subject::Client(name.clone()), time));
+        // A removed node must still be able to hear of its removal.
+        let rotated = self.former_keys()?.issued_before.into_iter().filter(|&(_, time)| time < FOR_EVER);
         let first = self.issued.iter().filter_map(|it| Some((&it.key, it.revocation?)));
         let first = first.map(|(key, id)| Ok((self.key(key)?, [(id, Default::default())].into())));
         Ok(Policy {
             revoked: self.revoked_keys.iter().map(|key| self.key(key)).collect::<Result<_, _>>()?,
-            revoked_before: names.collect(),
+            revoked_before: names.chain(rotated.map(|(node, time)| (Subject::Node(node), time))).collect(),
             revocations: first.collect::<Result<_, ConfigError>>()?,
             ..Policy::default()
         })
