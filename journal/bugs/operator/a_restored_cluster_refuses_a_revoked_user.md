@@ -11,4 +11,6 @@ replaced it, and her write stayed after `vouch` for both. A cluster of one site 
 **Cause.** `Context::is_restored` in crates/core/src/state/restored.rs ends once the node has heard every site, even if each of them has only a backup's word too.
 Only the deployment directory has the revocation, and nothing waits for that.
 
+**Fix.** Open. Not tried. The rule that hearing every site ends the wait is deliberate. Without it, each cluster that is moved to new disks would need a `vouch`, as a lone site does.
+
 **Test.** The case of this name.

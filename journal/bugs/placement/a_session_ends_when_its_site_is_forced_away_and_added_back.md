@@ -11,4 +11,8 @@ Only a read ended the session. `plait lost` has the put.
 **Cause.** `unfounded` in crates/core/src/home/lost_sessions.rs looks only at lanes whose author has the site's present id. A site that returns to a placement has another id there, so its
 former lanes pass for those of another site.
 
+**Fix.** A lane is the site's own under any id that the site has had in the zone.
+
+**Cost.** None but the session's end.
+
 **Test.** The case of this name.

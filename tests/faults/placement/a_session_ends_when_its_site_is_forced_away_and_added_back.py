@@ -1,4 +1,3 @@
-# xfail
 """Brisk is cut off, and a job there reads a file that only Brisk has. Brisk is taken away with `--force`, and added back while the job
 computes. The job's next put must fail, or show. It must not leave both sites with missing data. In the control the file was
 flushed before the partition."""

@@ -44,6 +44,12 @@ pub struct LostSessions {
 
 const LOST_WRITES: &str = "its site has lost every copy of writes that it had not flushed";
 
+/// A site that returns to a placement has a new id there, and its former lanes are still its own.
+fn is_own(cx: &Context, lane: LaneId) -> bool {
+    let site = lane.author().site;
+    site == cx.me().site || cx.cluster_topology().membership(cx.zone(), site, cx.cluster_site()).is_some()
+}
+
 /// The parts of the site's own lanes that `deps` name, and that its cut lacks and none of its nodes is known to hold.
 fn unfounded<'a>(cx: &'a Context, deps: &'a Deps) -> impl Iterator<Item = (LaneId, Offset)> {
     let lanes = deps.whole.iter().flat_map(|whole| whole.lanes.differing(&cx.cuts().known.lanes));
@@ -53,7 +59,7 @@ fn unfounded<'a>(cx: &'a Context, deps: &'a Deps) -> impl Iterator<Item = (LaneI
         let has_it = |(node, held): (NodeId, &Ranges)| {
             node.site == cx.me().site && (end..OPEN).contains(&held.run_from(end - 1))
         };
-        lane.author().site == cx.me().site
+        is_own(cx, lane)
             && cx.cuts().known.upto(lane) < end
             && !cx.directory().is_authored(lane)
             && !cx.directory().holders(lane).any(has_it)
