@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use plait_model::batch::{Batch, owner};
 use plait_model::entry;
-use plait_model::{Container, LaneId, NodeId, Offset, Topology};
-use plait_protocol::wire::peer::Message;
+use plait_model::{Container, LaneId, NodeId, Offset, SiteId, Topology};
+use plait_protocol::wire::peer::{Feed, Message};
 use plait_protocol::wire::sweep::Sweep;
 
 use super::context::Context;
@@ -84,18 +84,48 @@ pub fn fit_for(cx: &Context, to: NodeId, mut message: Message) -> Option<Message
                 redact(bytes, refill.lane, *start)?;
             }
         }
-        Message::ScannedEntries(feed) => {
-            let mut kept = Vec::new();
-            for entry in entry::decode_all(&feed.entries) {
-                let entry = entry.ok()?;
-                if entry.author().is_some() || !owner(entry.container, entry.path).is_some_and(is_placed) {
-                    entry.encode_into(&mut kept);
-                }
-            }
-            feed.entries = kept.into();
-        }
+        Message::ScannedEntries(feed) => strip(feed, to.site, is_placed)?,
         // Blocks are asked for by their records, which no other site gets.
         _ => {}
     }
     Some(message)
+}
+
+/// Leaves out the records of placed containers.
+fn strip(feed: &mut Feed, to: SiteId, is_placed: impl Fn(&str) -> bool) -> Option<()> {
+    let mut kept = Vec::new();
+    for entry in entry::decode_all(&feed.entries) {
+        let entry = entry.ok()?;
+        if entry.author().is_some() || !owner(entry.container, entry.path).is_some_and(&is_placed) {
+            entry.encode_into(&mut kept);
+        } else {
+            feed.is_emptied |= to == feed.lane.author().site;
+        }
+    }
+    feed.entries = kept.into();
+    Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use plait_model::ShardId;
+    use plait_model::entry::Entry;
+
+    use super::*;
+
+    #[test]
+    fn a_site_is_told_when_its_own_entries_come_back_stripped() {
+        let lane = LaneId::new(NodeId { site: SiteId(0), number: 0 }, 1);
+        let is_marked = |container, to| {
+            let mut entries = Vec::new();
+            Entry { container, path: b"dir", end: 9, record: None }.encode_into(&mut entries);
+            let shard = ShardId { of: 1, number: 0 };
+            let mut feed = Feed { shard, lane, range: 0..9, entries: entries.into(), is_emptied: false };
+            strip(&mut feed, SiteId(to), |it| it == "placed").unwrap();
+            assert_eq!(feed.entries.is_empty(), container == "placed");
+            feed.is_emptied
+        };
+        assert!(is_marked("placed", 0));
+        assert!(!is_marked("placed", 1) && !is_marked("other", 0));
+    }
 }
