@@ -78,6 +78,11 @@ impl Sim {
     /// Calls the operator if injected faults have left work that only an operator can do: a last copy is gone, or
     /// the one site that is left cannot know its own past, or has yet to get the past of the cluster.
     pub(crate) async fn rescue_sites(&self) {
+        // A new cluster waits for all its sites.
+        let nodes = self.world().nodes();
+        if nodes.into_iter().all(|node| self.world().is_blank(node)) {
+            self.retire_destroyed().await;
+        }
         let is_needed = {
             let world = self.world();
             let is_in_doubt = matches!(world.sites()[..], [site] if world.oracle.has_held(Excuse::Reads(site), world.now()));

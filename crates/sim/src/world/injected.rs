@@ -30,6 +30,11 @@ fn blame(faults: &mut Faults, from: &BTreeSet<NodeId>, to: &BTreeSet<NodeId>) {
 }
 
 impl World {
+    /// Whether its disk says that it has never caught up.
+    pub(crate) fn is_blank(&self, node: NodeId) -> bool {
+        self.hosts[&node].disk.cut().is_none_or(|cut| cut.terms.contains_key(&STILL_FILLING))
+    }
+
     pub(super) fn review_faults(&mut self) {
         let (mut faults, nodes) = (Faults::default(), BTreeSet::from_iter(self.nodes()));
         let mut scopes: Vec<_> = self.net.filters.values().map(|(scope, _)| *scope).collect();
@@ -63,9 +68,7 @@ impl World {
             if host.conditions.fullness != Fullness::Roomy || host.conditions.capacity.is_some() {
                 faults.full.insert(node);
             }
-            faults.blank.extend(
-                host.disk.cut().is_none_or(|cut| cut.terms.contains_key(&STILL_FILLING)).then_some(node),
-            );
+            faults.blank.extend(self.is_blank(node).then_some(node));
             let is_hindered = faults.ailing.contains(&node) || faults.severed.contains(&node);
             let is_cramped = matches!(host.conditions.fullness, Fullness::Small | Fullness::Nearly);
             faults.cramped.extend((is_cramped && !is_hindered).then_some(node));
