@@ -243,6 +243,33 @@ fn a_rename_that_is_held_up_past_its_claim_succeeds_only_if_nobody_came_between(
     }
 }
 
+/// Its node and a partner seal it while they are cut off, so it is not given up.
+#[test]
+fn a_rename_that_two_cut_off_nodes_have_sealed_fails_if_another_took_its_file() {
+    unsettled_case(&[Shape::of(5)], async |sim| {
+        let (rack, rest) = ([0, 2].map(|it| node(0, it)), [1, 3, 4].map(|it| node(0, it)));
+        publish(sim, rack[0], "task", "data").await;
+        let patient = sim.with_timeout(ms(30_000));
+        let (slow, other) = (open(&patient, rack[0]).await, open(&patient, rest[0]).await);
+        let uncopied =
+            sim.world().lose(move |from, _, it| from == rack[0] && matches!(it, Message::Copy { .. }));
+        let taking = async {
+            sim.sleep(ms(100)).await;
+            slow.stop_for(ms(20_000));
+            let apart = sim.world().cut(&rack, &rest);
+            sim.world().heal([uncopied]);
+            sim.sleep(ms(11_000)).await;
+            other.mv("task", "taken").await.unwrap();
+            sim.world().heal(apart);
+        };
+        let outcome = join(slow.mv("task", "late"), taking).await.0;
+        assert!(
+            matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("was held up")),
+            "{outcome:?}"
+        );
+    });
+}
+
 #[test]
 fn a_rename_that_is_held_up_past_its_claim_comes_after_the_creation_of_its_target() {
     case(&[THREE], async |sim| {
