@@ -1,6 +1,9 @@
 //! Hands each outcome of a disk job to the roles that wait for it.
 
+use std::ops::Range;
+
 use plait_model::disk::Outcome;
+use plait_model::{LaneId, Offset};
 
 use crate::Node;
 use crate::copies::outcomes;
@@ -8,16 +11,22 @@ use crate::round::topologies;
 use crate::state::io::Output;
 
 impl Node {
+    pub(super) fn synced(&mut self, lane: LaneId, range: Range<Offset>) {
+        self.reclaimer.synced(&mut self.cx, lane, range);
+        self.holder.confirm_copies(&mut self.cx, &mut self.terms);
+    }
+
     pub(super) fn disk_outcome(&mut self, outcome: Outcome) {
         let cx = &mut self.cx;
         match outcome {
             Outcome::Synced { lane, range } => {
-                self.reclaimer.synced(cx, lane, range);
-                self.holder.confirm_copies(cx, &mut self.terms);
+                if !self.withholds_sync(lane, range.clone()) {
+                    self.synced(lane, range);
+                }
             }
             Outcome::NoRoom { lane } => {
                 outcomes::no_room(cx, lane);
-                self.holder.no_room(lane);
+                self.holder.drop_unsynced(lane);
             }
             Outcome::Blocks { id, blocks } => self.holder.blocks_read(cx, id, blocks),
             Outcome::Batches { id, batches } => {
@@ -41,8 +50,18 @@ impl Node {
                 let deferred = self.voter.absences.changed(cx, node, id);
                 deferred.into_iter().for_each(|(from, message)| self.receive(from, message))
             }
-            Outcome::Damaged { lane, range } => self.reclaimer.damaged(cx, lane, range),
-            Outcome::Released { lane, ranges } => self.reclaimer.released(cx, lane, &ranges),
+            Outcome::Damaged { lane, range } => {
+                self.overdue.forget(lane, range.clone());
+                self.reclaimer.damaged(cx, lane, range)
+            }
+            Outcome::Released { lane, ranges } => {
+                ranges.iter().for_each(|range| self.overdue.forget(lane, range));
+                self.reclaimer.released(cx, lane, &ranges)
+            }
+            Outcome::Truncated { lane, ranges } if lane.author() != cx.me() => {
+                self.holder.drop_unsynced(lane);
+                self.overdue.truncated(cx, lane, &ranges)
+            }
             Outcome::Truncated { lane, ranges } => {
                 self.abandoned.truncated(cx, (&mut self.primaries, &mut self.terms), lane, &ranges)
             }

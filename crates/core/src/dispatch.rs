@@ -19,9 +19,10 @@ impl Node {
     /// During a tail recovery all inputs wait, but for those that it takes and those that this gives back.
     pub(super) fn screen(&mut self, input: Input) -> Option<Input> {
         match (&mut self.tail_recovery, input) {
-            (Some(tail_recovery), Input::Peer(from, Message::Tails(Tails::Copied { asker, lanes }))) => {
-                tail_recovery.copied(&mut self.cx, from, asker, lanes)
-            }
+            (
+                Some(tail_recovery),
+                Input::Peer(from, Message::Tails(Tails::Copied { asker, partner, lanes })),
+            ) => tail_recovery.copied(&mut self.cx, (from, partner), asker, lanes),
             (Some(tail_recovery), Input::Disk(Outcome::Truncated { lane, ranges })) => {
                 tail_recovery.truncated(&mut self.cx, lane, &ranges)
             }
@@ -104,11 +105,29 @@ impl Node {
                     self.primaries.copied(cx, it)
                 }
             }
-            Message::Tails(Tails::AskCopied { asker, is_restored, lanes }) => {
+            Message::Tails(Tails::AskCopied { asker, partner, is_restored, lanes }) => {
                 self.holder.drop_copies_from(from);
-                tails::answer(cx, (&self.primaries, &self.terms), (from, asker), is_restored, lanes)
+                tails::answer(
+                    cx,
+                    (&self.primaries, &self.terms),
+                    (from, asker),
+                    is_restored,
+                    (partner, lanes),
+                )
             }
             Message::Tails(Tails::Copied { .. }) => {}
+            Message::Tails(Tails::Ended(term)) => self.terms.remember(cx, [term]),
+            Message::Tails(Tails::AskDiscarded(lane)) => {
+                let answer =
+                    Tails::Discarded { lane, from: self.abandoned.discarded_from(&self.primaries, lane) };
+                cx.send(from, Message::Tails(answer))
+            }
+            Message::Tails(Tails::Discarded { lane, from }) => {
+                if from.is_some() {
+                    self.holder.queued.forget_lane(lane);
+                }
+                self.overdue.answered(cx, lane, from)
+            }
             Message::Ping(lane) => cx.send(from, Message::Pong(lane)),
             Message::Pong(lane) => {
                 if let Some(primary) = self.primaries.get_mut(lane) {

@@ -47,6 +47,7 @@ use self::index::shards::Shards;
 pub use self::input::Input;
 use self::lane::abandoned::Abandoned;
 use self::lane::holder::Holder;
+use self::lane::overdue::Overdue;
 use self::lane::primary::Primaries;
 use self::lane::tails::TailRecovery;
 use self::lane::terms::TermKeeper;
@@ -70,6 +71,7 @@ pub struct Node {
     challenges: Challenges,
     contact: Contact,
     abandoned: Abandoned,
+    overdue: Overdue,
     guard: Guard,
     home: Home,
     primaries: Primaries,
@@ -120,6 +122,7 @@ impl Node {
             challenges: Challenges::default(),
             contact: Contact(clocks.now),
             abandoned: Abandoned::default(),
+            overdue: Overdue::default(),
             guard,
             home,
             primaries,
@@ -288,6 +291,7 @@ impl Node {
                 self.next_tick = self.cx.now() + TICK;
                 self.tick();
             }
+            self.review_overdue_copies();
             let cx = &mut self.cx;
             cx.io_mut().wake = self.next_tick;
             self.primaries.advance(cx);

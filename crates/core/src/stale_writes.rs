@@ -2,11 +2,13 @@
 //!
 //! A write sorts by the time at which it was sent, so a delete would void all that was appended since. It can wait in three
 //! places. One in a client's socket meets a [challenge](crate::home::challenges). One in an unsealed batch goes with its
-//! [lane](crate::lane::abandoned). One on its way to a partner [needs its author's word](crate::lane::queued).
+//! [lane](crate::lane::abandoned). One on its way to a partner [needs its author's word](crate::lane::queued),
+//! and so does one whose [sync there ends late](crate::lane::overdue).
 
+use std::ops::Range;
 use std::time::Duration;
 
-use plait_model::NodeId;
+use plait_model::{LaneId, NodeId, Offset};
 use plait_protocol::{Now, ms};
 
 use crate::Node;
@@ -67,6 +69,18 @@ impl Node {
         self.challenges
             .note_congestion(now, |conn| self.guard.is_congested(conn) || self.home.is_congested(conn));
         self.abandoned.tick(&mut self.cx, &self.primaries);
+    }
+
+    pub(super) fn withholds_sync(&mut self, lane: LaneId, range: Range<Offset>) -> bool {
+        let is_late =
+            self.holder.unconfirmed_since(lane).is_some_and(|since| self.cx.now() > since + STALE_AFTER);
+        self.overdue.withholds(&mut self.cx, lane, range, is_late)
+    }
+
+    pub(super) fn review_overdue_copies(&mut self) {
+        for (lane, ranges) in self.overdue.advance(&mut self.cx) {
+            ranges.iter().for_each(|range| self.synced(lane, range));
+        }
     }
 
     fn replace_lane(&mut self, which: usize) {

@@ -20,7 +20,7 @@ or 1.5 s if a partner is silent. Each data directory has two more slots of 256 K
 
 **What is left.** In this case the delete still shows, the appends are void, and [`plait lost`](../../lost-writes.md) gives them.
 
-- The partner stopped within about a second of the author, or is silent or removed when that returns. A partner that has lost its last second looks the same.
+- The partner stopped within about a second of the author, or it and [its deputies](a_dead_partner_kept_an_unacknowledged_delete_alive.md) are silent when that returns. A partner that has lost its last second looks the same.
 
 **Rejected.** Keeping such appends in a [late file](../../late-files.md) is unsafe, since they may have been freed before the delete comes. Clearing every put and delete, as is done for
 [renames](../renames/a_hung_machines_rename_brings_back_no_freed_write.md), would double their syncs.

@@ -25,12 +25,22 @@ pub struct Abandoned {
     lanes: BTreeMap<LaneId, Stage>,
     /// How far another primary may have counted this disk's copy of each of the node's lanes.
     counted: BTreeMap<LaneId, Offset>,
+    /// How far each lane was sealed when the process gave it up.
+    ends: BTreeMap<LaneId, Offset>,
 }
 
 impl Abandoned {
     pub fn add(&mut self, primaries: &mut Primaries, lane: LaneId) {
-        primaries.get_mut(lane).into_iter().for_each(|primary| primary.drop_unsealed());
+        if let Some(primary) = primaries.get_mut(lane) {
+            primary.drop_unsealed();
+            self.ends.insert(lane, primary.sealed());
+        }
         self.lanes.insert(lane, Stage::Writing);
+    }
+
+    /// From where on it has discarded the lane, and has not got it back from another node.
+    pub fn discarded_from(&self, primaries: &Primaries, lane: LaneId) -> Option<Offset> {
+        self.ends.get(&lane).map(|&end| primaries.get(lane).map_or(end, |primary| primary.next().max(end)))
     }
 
     /// Whether the disk may confirm a second copy that goes up to `end`.

@@ -47,6 +47,7 @@ struct Copying {
     /// For an author that might otherwise acknowledge what it does not allow.
     prepared_floor: Option<Arc<Cut>>,
     restarts: u32,
+    since: Now,
 }
 
 #[derive(Default)]
@@ -125,7 +126,8 @@ impl Holder {
             primary == lane.author() && prepared_floor_checksum != cx.floor().prepared_floor_checksum;
         let prepared_floor =
             (is_news && batches.iter().any(has_claims)).then(|| cx.floor().pledge.prepared_floor.clone());
-        self.copies.push(Copying { primary, lane, range: range_of(&batches), prepared_floor, restarts });
+        let (range, since) = (range_of(&batches), cx.now());
+        self.copies.push(Copying { primary, lane, range, prepared_floor, restarts, since });
         cx.store(&batches);
     }
 
@@ -137,7 +139,7 @@ impl Holder {
     /// Also writes those that were waiting for them.
     pub fn confirm_copies(&mut self, cx: &mut Context, terms: &mut TermKeeper) {
         self.queued.take_due(cx).into_iter().for_each(|copy| self.store(cx, copy));
-        self.copies.retain(|Copying { primary, lane, range, prepared_floor, restarts }| {
+        self.copies.retain(|Copying { primary, lane, range, prepared_floor, restarts, .. }| {
             let synced = cx.disk().holds(*lane, range);
             if synced {
                 let term = if *primary == lane.author() { terms.confirm(cx, *lane, range.end) } else { 0 };
@@ -156,7 +158,15 @@ impl Holder {
         });
     }
 
-    pub fn no_room(&mut self, lane: LaneId) {
+    /// When the oldest copy went to the disk that the lane's author has sent and that is not confirmed.
+    pub fn unconfirmed_since(&self, lane: LaneId) -> Option<Now> {
+        self.copies
+            .iter()
+            .find(|copy| copy.lane == lane && copy.primary == lane.author())
+            .map(|copy| copy.since)
+    }
+
+    pub fn drop_unsynced(&mut self, lane: LaneId) {
         self.copies.retain(|copy| copy.lane != lane);
     }
 

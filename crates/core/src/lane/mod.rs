@@ -9,6 +9,7 @@ mod hedge;
 pub mod holder;
 mod newcomers;
 mod outlooks;
+pub mod overdue;
 pub mod primary;
 pub mod queued;
 pub mod read_barrier;

@@ -79,12 +79,16 @@ impl Queued {
         self.waiting.retain(|it| it.copy.primary != primary);
     }
 
+    /// Its author has given the lane up.
+    pub fn forget_lane(&mut self, lane: LaneId) {
+        self.waiting.retain(|it| it.copy.lane != lane || it.copy.primary != lane.author());
+    }
+
     /// Those that may be written now.
     pub fn take_due(&mut self, cx: &Context) -> Vec<SecondCopy> {
-        let is_due = |it: &mut Waiting| it.asked.is_none() && cx.disk().holds(it.copy.lane, &it.copy.after);
-        let due = self.waiting.extract_if(.., is_due).map(|it| it.copy).collect();
         self.expire(cx.now());
-        due
+        let is_due = |it: &mut Waiting| it.asked.is_none() && cx.disk().holds(it.copy.lane, &it.copy.after);
+        self.waiting.extract_if(.., is_due).map(|it| it.copy).collect()
     }
 
     fn expire(&mut self, now: Now) {

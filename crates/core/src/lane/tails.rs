@@ -4,7 +4,8 @@
 //! that was written since, and void it.
 //!
 //! The node had stored the [terms](super::terms) whose copies it counted. So a batch was never sealed if the partner of
-//! each says that it confirmed less. Without that proof it stays: it may be the last copy of a write.
+//! each says that it confirmed less, or is silent and has left that word with a [deputy](deputies). Without that proof it
+//! stays: it may be the last copy of a write.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,13 +18,13 @@ use plait_protocol::wire::tails::Tails;
 use plait_protocol::{Now, ms};
 
 use super::primary::Primaries;
-use super::terms::TermKeeper;
+use super::terms::{TermKeeper, deputies};
 use crate::state::context::Context;
 use crate::state::pace::Every;
 
 /// A start waits no longer for the others' answers.
 const PATIENCE: Duration = ms(1500);
-const ASK_EVERY: Duration = ms(100);
+pub const ASK_EVERY: Duration = ms(100);
 
 type Question = Vec<(LaneId, Option<TermId>)>;
 
@@ -34,7 +35,7 @@ pub fn settled(cx: &Context, lane: LaneId) -> Offset {
     cuts.chain(lost).max().unwrap_or(0)
 }
 
-fn held(cx: &Context, lane: LaneId) -> Offset {
+pub fn held(cx: &Context, lane: LaneId) -> Offset {
     cx.disk().held.get(&lane).map_or(0, |ranges| ranges.end())
 }
 
@@ -51,17 +52,20 @@ pub fn answer(
     (primaries, terms): (&Primaries, &TermKeeper),
     (to, asker): (NodeId, u64),
     is_restored: bool,
-    question: Question,
+    (partner, question): (NodeId, Question),
 ) {
     let end = |(lane, term): (LaneId, Option<TermId>)| {
         // Terms from a backup may lack later ones, so the answer must then cover all that the site has published.
-        let knows_enough = cx.is_caught_up() || (term.is_some() && !is_restored);
+        let knows_enough = match partner == cx.me() {
+            true => cx.is_caught_up() || (term.is_some() && !is_restored),
+            false => cx.is_caught_up() && !is_restored,
+        };
         let confirmed = term.map_or(Some(0), |term| terms.end_of(term)).filter(|_| knows_enough);
         let taken = primaries.get(lane).map_or(0, |primary| primary.next());
         (lane, confirmed.unwrap_or(Offset::MAX).max(taken).max(held(cx, lane)).max(settled(cx, lane)))
     };
     let lanes = question.into_iter().map(end).collect();
-    cx.send(to, Message::Tails(Tails::Copied { asker, lanes }));
+    cx.send(to, Message::Tails(Tails::Copied { asker, partner, lanes }));
 }
 
 enum Stage {
@@ -78,6 +82,8 @@ pub struct TailRecovery {
     /// The lanes that may end in unsealed batches, and where those would start.
     tails: BTreeMap<LaneId, Offset>,
     unheard: BTreeMap<NodeId, Question>,
+    /// What deputies have said of each partner's term in a lane.
+    hearsay: BTreeMap<(NodeId, LaneId), Offset>,
     stage: Stage,
     until: Now,
     asking: Every,
@@ -100,13 +106,26 @@ impl TailRecovery {
                     .for_each(|(node, term)| unheard.entry(node).or_default().push((lane, term)));
             }
         }
-        let (until, asking) = (cx.now() + PATIENCE, Every::default());
-        (!tails.is_empty()).then_some(Self { tails, unheard, stage: Stage::Asking, until, asking })
+        let (until, asking, hearsay) = (cx.now() + PATIENCE, Every::default(), BTreeMap::new());
+        (!tails.is_empty()).then_some(Self { tails, unheard, hearsay, stage: Stage::Asking, until, asking })
     }
 
-    /// A partner's answer.
-    pub fn copied(&mut self, cx: &mut Context, from: NodeId, asker: u64, lanes: Vec<(LaneId, Offset)>) {
-        if asker == cx.incarnation() && self.unheard.remove(&from).is_some() {
+    /// An answer from a partner or its deputy.
+    pub fn copied(
+        &mut self,
+        cx: &mut Context,
+        (from, partner): (NodeId, NodeId),
+        asker: u64,
+        lanes: Vec<(LaneId, Offset)>,
+    ) {
+        if asker != cx.incarnation() {
+            return;
+        }
+        if from != partner {
+            for (lane, end) in lanes.into_iter().filter(|&(_, end)| end != Offset::MAX) {
+                self.hearsay.entry((partner, lane)).and_modify(|it| *it = end.max(*it)).or_insert(end);
+            }
+        } else if self.unheard.remove(&from).is_some() {
             for (lane, end) in lanes {
                 self.tails.entry(lane).and_modify(|from| *from = end.max(*from));
             }
@@ -132,8 +151,13 @@ impl TailRecovery {
     /// Whether it is over.
     pub fn advance(&mut self, cx: &mut Context, terms: &mut TermKeeper, now: Now) -> bool {
         if matches!(self.stage, Stage::Asking) && (self.unheard.is_empty() || now >= self.until) {
-            let unproven = std::mem::take(&mut self.unheard).into_values().flatten();
-            unproven.for_each(|(lane, _)| _ = self.tails.remove(&lane));
+            for (partner, question) in std::mem::take(&mut self.unheard) {
+                for (lane, _) in question {
+                    let end = self.hearsay.get(&(partner, lane)).copied().unwrap_or(Offset::MAX);
+                    self.tails.entry(lane).and_modify(|from| *from = end.max(*from));
+                }
+            }
+            self.tails.retain(|&lane, from| *from < held(cx, lane));
             self.tails.iter().for_each(|(&lane, &from)| cx.submit(Job::Truncate { lane, from }));
             self.stage = Stage::Discarding;
         }
@@ -141,13 +165,19 @@ impl TailRecovery {
             self.stage = Stage::Saving(terms.save(cx));
         }
         if self.asking.due(now, ASK_EVERY) {
-            for (&node, question) in &self.unheard {
+            for (&partner, question) in &self.unheard {
                 let ask = Tails::AskCopied {
                     asker: cx.incarnation(),
+                    partner,
                     is_restored: cx.is_restored(),
                     lanes: question.clone(),
                 };
-                cx.send(node, Message::Tails(ask));
+                if now + PATIENCE / 2 >= self.until {
+                    for deputy in deputies(cx, cx.me(), partner) {
+                        cx.send(deputy, Message::Tails(ask.clone()));
+                    }
+                }
+                cx.send(partner, Message::Tails(ask));
             }
         }
         cx.sleep_until(now + ASK_EVERY);

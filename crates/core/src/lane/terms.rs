@@ -8,6 +8,8 @@ use std::time::Duration;
 use plait_model::disk::{Job, JobId};
 use plait_model::terms::{Counted, Term, TermId, Terms};
 use plait_model::{LaneId, NodeId, Offset};
+use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::tails::Tails;
 use plait_protocol::{Now, ms};
 
 use crate::state::context::Context;
@@ -16,6 +18,15 @@ use crate::state::context::Context;
 const IN_USE_FOR: Duration = ms(500);
 /// So many ended terms are remembered.
 const MOST_ENDED: usize = 512;
+
+/// The nodes that keep a partner's accounts too: the next two after it that are on neither its machine nor the author's.
+pub fn deputies(cx: &Context, author: NodeId, partner: NodeId) -> Vec<NodeId> {
+    let is_apart = |&node: &NodeId| [author, partner].iter().all(|&it| cx.machine(it) != cx.machine(node));
+    let mut deputies: Vec<_> = cx.members().filter(is_apart).collect();
+    deputies.sort_by_key(|node| node.number.wrapping_sub(partner.number));
+    deputies.truncate(2);
+    deputies
+}
 
 /// A partner's word that it has synced a copy.
 pub struct Confirmation {
@@ -129,11 +140,22 @@ impl TermKeeper {
         };
         let gone: Vec<_> = self.counting.iter().filter(is_gone).map(|(&key, _)| key).collect();
         let is_over = |&lane: &_, &mut (_, at): &mut _| is_unused(at) && !cx.directory().is_authored(lane);
-        let ended: Vec<_> = self.serving.extract_if(.., is_over).map(|(_, (term, _))| term).collect();
+        let ended: Vec<_> =
+            self.serving.extract_if(.., is_over).map(|(lane, (term, _))| (lane, term)).collect();
         if gone.is_empty() && ended.is_empty() {
             return;
         }
         gone.into_iter().for_each(|key| self.stop_counting(key));
+        for &(lane, term) in &ended {
+            for deputy in deputies(cx, lane.author(), cx.me()) {
+                cx.send(deputy, Message::Tails(Tails::Ended(term)));
+            }
+        }
+        self.remember(cx, ended.into_iter().map(|(_, term)| term));
+    }
+
+    /// Stores the accounts of terms that this node or another has ended.
+    pub fn remember(&mut self, cx: &mut Context, ended: impl IntoIterator<Item = Term>) {
         self.terms.ended.extend(ended);
         self.terms.ended.drain(..self.terms.ended.len().saturating_sub(MOST_ENDED));
         self.save(cx);

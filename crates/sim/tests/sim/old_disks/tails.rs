@@ -68,6 +68,15 @@ fn an_unacknowledged_delete_spares_what_was_flushed_after_a_change_of_topology()
 }
 
 #[test]
+fn an_unacknowledged_delete_spares_what_was_flushed_though_its_partner_has_died_since() {
+    for partner in [1, 2] {
+        a_crashed_node_returns_with_a_delete(3, async move |sim| {
+            sim.world().end_process(node(0, partner), Crash::PowerLoss)
+        });
+    }
+}
+
+#[test]
 #[should_panic(expected = "a flushed append is in no file")]
 fn a_crashed_nodes_delete_spares_what_was_flushed_beside_a_silent_partner() {
     a_crashed_node_returns_with_a_delete(3, async |sim| crate::faults::keep_tails(sim));
@@ -192,6 +201,42 @@ fn a_delete_at_a_node_that_hangs_twice_spares_what_was_flushed_since() {
         assert!(futures::future::join(delete, blink).await.0.is_none());
         Vec::new()
     });
+}
+
+/// The partner hangs while it syncs the delete, or an earlier write that the delete waits for.
+fn a_partner_returns_with_a_delete(is_queued: bool) {
+    case(&[Shape { nodes: 2, ..BRIEF }, BRIEF, BRIEF], async move |sim| {
+        publish(sim, HOME, "log", "first").await;
+        let (deleter, writer, partner) = (open(sim, HOME).await, open(sim, node(1, 0)).await, node(0, 1));
+        sees(sim, &writer, "log", "first").await;
+        // A busy node has several batches under way.
+        sim.world().report_load(HOME, 0.2);
+        sim.sleep(SOON).await;
+        sim.world().change(partner, |it| it.sync = ms(600));
+        if is_queued {
+            assert!(sim.within(ms(20), deleter.put("other", "data")).await.is_none());
+        }
+        send_the_delete(sim, &deleter).await;
+        sim.world().set_paused(partner, true);
+        sim.world().relieve(partner, |it| it.sync = ms(1));
+        deleter.kill();
+        sim.sleep(AGES).await;
+        let born = writer.session.latest().stat("log").await.unwrap().lineage.born.unwrap();
+        writer.write("log", Effect::ToFile(born, append(" flushed").into())).await.unwrap();
+        writer.flush(AGES).await.unwrap();
+        sim.world().set_paused(partner, false);
+        the_append_stays(sim).await;
+    });
+}
+
+#[test]
+fn a_delete_that_a_hung_partner_had_queued_spares_what_was_flushed_since() {
+    a_partner_returns_with_a_delete(true);
+}
+
+#[test]
+fn a_delete_that_a_hung_partner_was_syncing_spares_what_was_flushed_since() {
+    a_partner_returns_with_a_delete(false);
 }
 
 /// The partner has the delete, so it shows without waiting for that disk.
