@@ -96,11 +96,12 @@ pub struct Disks {
 impl Oracle {
     /// A starting node has discarded batches, which are no copies any more.
     pub fn truncated(&mut self, node: NodeId, lane: LaneId, ranges: &Ranges) {
-        let before = self.count_safe();
+        let before = self.safe_writes();
         if let Some(disk) = self.disks.present.get_mut(&node) {
             disk.release(lane, ranges);
         }
-        require_eq!(self.count_safe(), before, "kept: {node} discarded an acknowledged write in lane {lane}");
+        let endangered = self.endangered(&before, lane);
+        require_eq!(endangered, None, "kept: {node} discarded an acknowledged write in lane {lane}");
     }
 
     /// The node, whose disk has `cut`, has given up these batches. Enough other machines must have them, with the live

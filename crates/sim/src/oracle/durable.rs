@@ -366,11 +366,26 @@ impl Oracle {
         self.review_confirmed();
     }
 
-    /// How many of the acknowledged writes are safe.
-    pub(super) fn count_safe(&self) -> usize {
+    /// The acknowledged writes that are safe.
+    pub(super) fn safe_writes(&self) -> OpSet {
         let mut safe = self.confirmed.acknowledged.clone();
         safe.retain(self.safe_ones());
-        safe.iter().count()
+        safe
+    }
+
+    /// One of the writes that were safe `before` a node discarded the end of `lane`, and should still be. A resent one
+    /// need not if a fault has left it one of the copies with which another lane had sealed it.
+    pub(super) fn endangered(&mut self, before: &OpSet, lane: LaneId) -> Option<OpId> {
+        let safe = self.safe_writes();
+        self.confirmed.acknowledged.retain(|op| safe.has(op) || !before.has(op));
+        before.iter().filter(|&op| !safe.has(op)).find(|&op| {
+            let attempts =
+                self.history.ops[op].attempts.iter().filter(|it| it.complete && it.last.lane != lane);
+            let places: Vec<_> = attempts.map(|it| it.last).collect();
+            !places.into_iter().any(|Position { lane, end, .. }| {
+                self.is_sealed(lane.author().site, lane, end) && self.exists(lane, &(end - 1..end))
+            })
+        })
     }
 
     /// Takes off the product what an injected fault or an operator has just undone.
