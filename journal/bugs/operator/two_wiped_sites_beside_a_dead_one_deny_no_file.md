@@ -8,6 +8,6 @@
 
 **Fix.** Empty sites no longer count for each other while a site is silent. [The design](../../one-gate-for-catching-up.md#whose-answer-counts).
 
-**Cost.** A new cluster serves reads only once all its sites have started, or after a `vouch` for each that runs. Its first site alone already needed that.
+**Cost.** A new cluster serves reads only once all its sites have started, or after a `vouch` for one. Its first site alone already needed that.
 
 **Test.** `tests/faults/operator/two_wiped_sites_beside_a_dead_one_deny_no_file.py`.

@@ -236,6 +236,13 @@ impl CatchUp {
         (self.waiting.is_none() || is_told) && !cx.policy().withholds(bearer, write)
     }
 
+    /// `site` gives views. If only empty sites have answered and it was one of them, the question is put anew.
+    pub fn note_publishing(&mut self, site: SiteId) {
+        if self.waiting == Some(Waiting::ForAnotherSite) {
+            self.question.take_if(|it| it.best == Teller::Empty && it.answers.contains_key(&site));
+        }
+    }
+
     /// Asks the sites that have yet to answer.
     pub fn ask(&mut self, cx: &mut Context) {
         let Some(question) = self.question.as_ref().filter(|_| self.waiting.is_some()) else { return };

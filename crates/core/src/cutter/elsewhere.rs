@@ -97,9 +97,10 @@ impl Heard {
     }
 
     /// Sends that answer. The form that every release reads has room only for revocations that are for good and spare nothing.
-    pub fn tell(&mut self, cx: &mut Context, to: NodeId, id: u64, past: Past, teller: Teller) {
+    pub fn tell(&mut self, cx: &mut Context, sites: &Sites, to: NodeId, id: u64, past: Past, teller: Teller) {
         let asked = self.asked.entry(to.site).or_insert((id, cx.now()));
-        if asked.0 != id {
+        // That form passes for a caught-up site's. An asker whose digests come can read the other.
+        if asked.0 != id || (teller == Teller::Empty && sites.is_reachable(cx.now(), to.site)) {
             *asked = (id, cx.now());
         }
         let (policy, is_foreign) = (cx.policy().clone(), cx.now() > asked.1 + CUTTER_CALLS_ARRIVE_IN);

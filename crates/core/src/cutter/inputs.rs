@@ -116,6 +116,7 @@ impl Cutter {
             CutterCall::Digest(digest) => {
                 if digest.is_published {
                     self.heard.published(from.site, &digest.cut);
+                    self.catch_up.note_publishing(from.site);
                 }
                 self.sites.digest(cx, &mut self.roster, self.round.term, from, *digest)
             }
@@ -149,7 +150,7 @@ impl Cutter {
                 if let Some(to) =
                     cx.way_to(from.site, self.sites.contacts(cx.now(), &self.roster).get(&from.site).copied())
                 {
-                    self.heard.tell(cx, to, id, past, self.catch_up.teller());
+                    self.heard.tell(cx, &self.sites, to, id, past, self.catch_up.teller());
                 }
             }
             Lasting::Ask(_) => {}

@@ -179,3 +179,33 @@ fn two_sites_that_have_never_served_start_beside_a_silent_one_once_they_are_vouc
         sees(&sim, &open(&sim, node(1, 0)).await, "f", "first").await;
     });
 }
+
+/// Two new sites meet, and the third is gone. What the second sends the first is lost for `deaf_for`.
+fn beside_a_silent_site(deaf_for: Duration, script: impl AsyncFn(&Sim) + 'static) {
+    Sim::run(0, &[THREE; 3], Trace::Off, async move |sim| {
+        sim.world().destroy_site(SiteId(2));
+        let one_way = sim.world().lose(|from, to, _| (from.site, to.site) == (SiteId(1), SiteId(0)));
+        sim.sleep(deaf_for).await;
+        sim.world().heal([one_way]);
+        sim.sleep(AGES).await;
+        for site in [0, 1] {
+            assert_eq!(sim.status_of(SiteId(site)).await.unwrap().waiting, Some(Waiting::ForAnotherSite));
+        }
+        script(&sim).await;
+    });
+}
+
+#[test]
+fn an_empty_site_goes_on_once_the_empty_one_that_answered_it_has_caught_up() {
+    beside_a_silent_site(ms(0), async |sim| {
+        assert!(sim.vouch(SiteId(0)).await);
+        publish(sim, node(0, 0), "f", "data").await;
+        sim.sleep(AGES).await;
+        assert_eq!(read(sim, node(1, 0), "f").await.unwrap(), "data");
+    });
+}
+
+#[test]
+fn an_empty_site_whose_answers_are_lost_for_a_while_does_not_pass_for_caught_up() {
+    beside_a_silent_site(AGES, async |_| {});
+}
