@@ -91,6 +91,24 @@ def test_two_restarted_nodes_do_not_outvote_the_one_that_is_up_to_date(new_clust
     assert cluster.connect("arden").get("f") == b"published"
 
 
+def test_a_restored_node_and_one_that_lagged_deny_no_file_of_a_dead_one(new_cluster):
+    cluster = new_cluster("--sites=arden")
+    restored, dead, lagging = cluster.nodes("arden")
+    back_up(cluster, restored)
+    cluster.kill(lagging)
+    cluster.admin("vouch", "arden")
+    with cluster.connect("arden") as session:
+        session.put("f", b"published")
+    cluster.kill(dead)
+    restore(cluster, restored)
+    start(cluster, lagging)
+    # A lone site gives its absent nodes 3 s.
+    with pytest.raises(plait.UnavailableError):
+        cluster.connect("arden", timeout=3 + BRIEFLY).exists("f")
+    start(cluster, dead)
+    assert cluster.connect("arden").get("f") == b"published"
+
+
 def test_a_waiting_site_acknowledges_writes_and_shows_them_later(new_cluster):
     cluster = new_cluster(*TWO_SITES)
     with cluster.connect("arden") as session:

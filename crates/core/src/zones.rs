@@ -26,6 +26,7 @@ impl Node {
     /// The owner has found that the disk comes from a backup. It says so before the first input.
     pub fn note_restore(&mut self) {
         self.cx.note_restore();
+        self.voter.is_on_a_copy = true;
     }
 
     /// Whether the main zone's node has more than a backup's word for the topology and for the revocations.

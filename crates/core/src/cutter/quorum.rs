@@ -19,6 +19,8 @@ pub struct Quorum {
     pub is_current: bool,
     /// How many have a disk that has ever caught up.
     pub with_data: usize,
+    /// How many of those disks are not known to be copies.
+    originals: usize,
     /// The site has grown, and has published nothing since. Those that have caught up are a majority of the
     /// members that it had before.
     pub is_current_but_for_growth: bool,
@@ -63,13 +65,23 @@ impl Quorum {
         let is_half = 2 * current == elders && current > 0 && current + certified.count() >= cx.majority();
         let is_current_but_for_growth = 2 * current > elders || is_half;
         let is_restored = reports.clone().any(|(_, it)| it.is_restored);
+        let originals = reports.clone().filter(|(_, it)| it.has_data && !it.is_copy).count();
         let with_data = reports.filter(|(_, it)| it.has_data).count();
-        Some(Self { voters, is_current, with_data, is_current_but_for_growth, is_whole, is_restored })
+        Some(Self {
+            voters,
+            is_current,
+            with_data,
+            originals,
+            is_current_but_for_growth,
+            is_whole,
+            is_restored,
+        })
     }
 
     /// Whether a cut that was published cannot be only on absent disks, unless some are older than they seem.
-    /// An empty disk may have had any.
+    /// An empty disk may have had any. So may a copy, unless the whole site has gone back.
     pub fn has_every_cut(&self, cx: &Context) -> bool {
-        self.is_whole || self.is_current_but_for_growth || meet_every_majority(cx, self.with_data)
+        let trusted = if self.originals > 0 { self.originals } else { self.with_data };
+        self.is_whole || self.is_current_but_for_growth || meet_every_majority(cx, trusted)
     }
 }

@@ -101,6 +101,8 @@ pub struct Voter {
     may_nudge: bool,
     /// An operator is vouching for the site's disks.
     pub is_vouched: bool,
+    /// The process started on a copy of its disk.
+    pub is_on_a_copy: bool,
     saving: VecDeque<(JobId, Route, CutName)>,
     /// The site's clock at a known moment.
     clock: Option<(Time, Now)>,
@@ -141,6 +143,7 @@ impl Voter {
             followed: None,
             may_nudge: false,
             is_vouched: false,
+            is_on_a_copy: false,
             saving: VecDeque::new(),
             clock: None,
             current_at: cx.now(),
@@ -429,6 +432,7 @@ impl Voter {
             novices: novices.map(|node| (node, self.first_heard.get(&node).copied())).collect(),
             is_certified: self.is_certified,
             is_vouched: self.is_vouched,
+            is_copy: self.is_on_a_copy && !self.counts(),
             is_restored: cx.is_restored(),
             policy: poll
                 .policy

@@ -190,6 +190,8 @@ pub struct Report {
     pub is_certified: bool,
     /// An operator is telling the node that the site's disks are current.
     pub is_vouched: bool,
+    /// Its disk is a copy, and it has yet to catch up.
+    pub is_copy: bool,
     /// Its disk is a copy, and it has yet to hear the present topology.
     pub is_restored: bool,
     /// Its policy, if the poll gave the digest of another.
