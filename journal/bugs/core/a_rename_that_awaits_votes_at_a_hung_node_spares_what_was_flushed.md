@@ -5,6 +5,7 @@
 **How it shows.** A job renames `new` onto `log`, and dies. Its node hangs with the rename, which nobody was told is saved. Another job reads the old log, appends through an open file, and flushes.
 When the node goes on, the rename shows at both sites. The flushed line is void, and only `plait lost` has it.
 It is a race: the node must read the votes before its next tick, and before the end of the job's connection. After `SIGSTOP` it did so in 1 of 33 runs. The case holds the node at `epoll_wait`, where it nearly always does.
+If the job only stood still and another has renamed the same file meanwhile, the file ends at both targets. The first rename then fails, and says so.
 
 **Promise.** Flushed data survives, and a dead job's write [does not take effect much later](../../stale-writes.md) unless its node's partner fails too.
 
