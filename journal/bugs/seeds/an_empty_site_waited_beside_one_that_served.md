@@ -10,6 +10,4 @@
 
 **A failed attempt** repeated the same question. After 2 s that got [the answer for other releases](an_empty_site_passed_for_caught_up.md), so two wiped sites denied flushed files. The failing seeds all passed with it, and only the scripted tests showed the mistake.
 
-**Cost.** The new question gives silent sites another 3 s.
-
 **Test.** `wiped::an_empty_site_goes_on_once_the_empty_one_that_answered_it_has_caught_up`. The seeds pass on their own commit if the fix acts only after they are stuck.

@@ -236,10 +236,15 @@ impl CatchUp {
         (self.waiting.is_none() || is_told) && !cx.policy().withholds(bearer, write)
     }
 
-    /// `site` gives views. If only empty sites have answered and it was one of them, the question is put anew.
-    pub fn note_publishing(&mut self, site: SiteId) {
-        if self.waiting == Some(Waiting::ForAnotherSite) {
-            self.question.take_if(|it| it.best == Teller::Empty && it.answers.contains_key(&site));
+    /// `site` gives views. If it was empty when it answered, and no better answer has come in time, it is asked anew.
+    pub fn note_publishing(&mut self, cx: &mut Context, site: SiteId) {
+        if let Some(question) = &mut self.question
+            && self.waiting == Some(Waiting::ForAnotherSite)
+            && question.best == Teller::Empty
+            && cx.now() > question.since + ANSWERS_COME_IN
+            && question.answers.remove(&site).is_some()
+        {
+            question.id = cx.random();
         }
     }
 

@@ -116,7 +116,7 @@ impl Cutter {
             CutterCall::Digest(digest) => {
                 if digest.is_published {
                     self.heard.published(from.site, &digest.cut);
-                    self.catch_up.note_publishing(from.site);
+                    self.catch_up.note_publishing(cx, from.site);
                 }
                 self.sites.digest(cx, &mut self.roster, self.round.term, from, *digest)
             }

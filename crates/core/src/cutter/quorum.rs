@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use plait_model::{CutName, NodeId};
-use plait_protocol::wire::round::{Presence, Report, Witness};
+use plait_protocol::wire::round::{DiskOrigin, Presence, Report, Witness};
 
 use super::roster::Roster;
 use crate::state::context::Context;
@@ -64,8 +64,9 @@ impl Quorum {
         let certified = reports.clone().filter(|(node, it)| it.is_certified && !it.counts && is_novice(node));
         let is_half = 2 * current == elders && current > 0 && current + certified.count() >= cx.majority();
         let is_current_but_for_growth = 2 * current > elders || is_half;
-        let is_restored = reports.clone().any(|(_, it)| it.is_restored);
-        let originals = reports.clone().filter(|(_, it)| it.has_data && !it.is_copy).count();
+        let is_restored = reports.clone().any(|(_, it)| it.disk == DiskOrigin::Restored);
+        let originals =
+            reports.clone().filter(|(_, it)| it.has_data && it.disk == DiskOrigin::Original).count();
         let with_data = reports.filter(|(_, it)| it.has_data).count();
         Some(Self {
             voters,

@@ -432,8 +432,11 @@ impl Voter {
             novices: novices.map(|node| (node, self.first_heard.get(&node).copied())).collect(),
             is_certified: self.is_certified,
             is_vouched: self.is_vouched,
-            is_copy: self.is_on_a_copy && !self.counts(),
-            is_restored: cx.is_restored(),
+            disk: match () {
+                () if cx.is_restored() => DiskOrigin::Restored,
+                () if self.is_on_a_copy && !self.counts() => DiskOrigin::Informed,
+                () => DiskOrigin::Original,
+            },
             policy: poll
                 .policy
                 .is_some_and(|digest| digest != cx.policy_digest())

@@ -175,6 +175,16 @@ pub struct Witness {
     pub admissions: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskOrigin {
+    /// It is not known to be a copy, or its node has caught up since.
+    Original,
+    /// A copy whose node has yet to hear the present topology.
+    Restored,
+    /// A copy whose node has heard that.
+    Informed,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     /// When the poll that it answers was sent.
@@ -190,10 +200,7 @@ pub struct Report {
     pub is_certified: bool,
     /// An operator is telling the node that the site's disks are current.
     pub is_vouched: bool,
-    /// Its disk is a copy, and it has yet to catch up.
-    pub is_copy: bool,
-    /// Its disk is a copy, and it has yet to hear the present topology.
-    pub is_restored: bool,
+    pub disk: DiskOrigin,
     /// Its policy, if the poll gave the digest of another.
     pub policy: Option<Arc<Policy>>,
     pub want: Option<Want>,
