@@ -1,9 +1,10 @@
 //! Keeps a write from taking effect long after its job has gone, because a link was down or a node stood still.
 //!
-//! A write sorts by the time at which it was sent, so a delete would void all that was appended since. It can wait in three
+//! A write sorts by the time at which it was sent, so a delete would void all that was appended since. It can wait in four
 //! places. One in a client's socket meets a [challenge](crate::home::challenges). One in an unsealed batch goes with its
 //! [lane](crate::lane::abandoned). One on its way to a partner [needs its author's word](crate::lane::queued),
-//! and so does one whose [sync there ends late](crate::lane::overdue).
+//! and so does one whose [sync there ends late](crate::lane::overdue). One that waits in its node, as for a lock's
+//! votes, goes with its connection.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -38,6 +39,12 @@ impl Node {
         self.challenges.note_gap(gap);
         if gap > STALE_AFTER {
             self.holder.queued.note_standstill(self.cx.now());
+            // Their writes are past the challenge. A live session sends them again.
+            for conn in self.home.held_up(|conn| self.guard.is_congested(conn)) {
+                self.challenges.dismiss(&mut self.cx, conn);
+                self.guard.disconnected(&mut self.cx, conn);
+                self.home.disconnected(conn);
+            }
             for which in 0..2 {
                 if self.home.writes.author(which).unsealed_writers().next().is_some() {
                     self.replace_lane(which);
@@ -50,7 +57,7 @@ impl Node {
     pub(super) fn review_stale_writes(&mut self) {
         let (now, silence) = (self.cx.now(), STALE_AFTER.max(self.cx.pace().suspicion));
         let is_deaf = now > self.contact.0 + silence && !self.voter.is_in_touch(&self.cx, silence);
-        let is_cut_off = is_deaf || !self.cx.directory().is_up(self.cx.me());
+        let is_cut_off = is_deaf || self.voter.is_left_out(&self.cx);
         for which in 0..2 {
             let author = self.home.writes.author(which);
             // A client that waits for an acknowledgement sends pings, but a congested connection is not read.

@@ -9,6 +9,6 @@ TCP delivers the delete after 8 s. The file goes at both sites, and only `plait 
 
 **Cause.** `Challenges::pass` lets a write through after a silence if its stamp is within a second of the site's clock. This stamp was 8 s ahead when it was made, so it looks new 8 s later.
 
-**To try.** Judge by `op.time - op.lead`, which is the site's clock when the write was made.
+**Fix.** The challenge goes by `op.time - op.lead`, which is the site's clock when the write was made.
 
 **Test.** The case of this name.

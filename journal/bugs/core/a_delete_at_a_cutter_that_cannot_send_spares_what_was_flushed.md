@@ -10,6 +10,6 @@ When the link is back, the file goes at both sites, and only `plait lost` has th
 **Cause.** `review_stale_writes` gives a lane up only if the node hears no other machine, or its own directory lists it as down. This node hears the new cutter's polls.
 It has to ask a new cutter for the directory, and cannot. So its directory goes on listing it as up.
 
-**To try.** Count a node as cut off when a poll with a majority names it in `unheard`.
+**Fix.** A node also counts as cut off when a poll with a majority names it as unheard.
 
 **Test.** The case of this name.

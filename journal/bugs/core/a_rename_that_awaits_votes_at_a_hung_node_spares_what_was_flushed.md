@@ -13,6 +13,8 @@ If the job only stood still and another has renamed the same file meanwhile, the
 By reading, so does each write of a mount that holds a file lock. It has passed the challenge by then and is in no batch yet, so `note_standstill` misses it.
 The woken node finds the old votes in its sockets, and `Polls::review` counts them whatever their age.
 
-**To try.** After a standstill, dismiss each connection that has writes in a fence. By reading, those that `LostSessions` detains need the same.
+**Fix.** After a standstill of 1 s, the node drops each connection whose writes wait in a fence, for their causes or for a count of their quota.
+
+**Cost.** A live session reconnects and sends them again.
 
 **Test.** The case of this name.

@@ -79,6 +79,12 @@ impl Challenges {
         self.connections.remove(&conn);
     }
 
+    /// Tells the client to leave, and takes no more from it.
+    pub fn dismiss(&mut self, cx: &mut Context, conn: ConnId) {
+        cx.reply(conn, Reply::Leave);
+        self.connections.entry(conn).and_modify(|it| it.client = Client::Dismissed);
+    }
+
     /// Calls `serve` with each request whose turn has come. `clock` is the site's.
     pub fn pass(
         &mut self,
@@ -95,8 +101,9 @@ impl Challenges {
         *was_silent |= !std::mem::take(was_congested) && cx.now() > *heard + SILENCE;
         *heard = cx.now();
         if let (&Client::Present(since), Request::Write(op)) = (&*client, &request) {
-            // A stamp that is far ahead comes from another site's clock, and says nothing of its age.
-            *was_silent &= op.edits.is_empty() || Duration::from_nanos(op.time.abs_diff(clock)) > SILENCE;
+            // The stamp itself may follow another site's clock.
+            let made = op.time.saturating_sub(op.lead);
+            *was_silent &= op.edits.is_empty() || Duration::from_nanos(made.abs_diff(clock)) > SILENCE;
             if since != self.standstills || (*was_silent && !op.edits.is_empty()) {
                 cx.reply(conn, Reply::Challenge);
                 *client = Client::Challenged { since: self.standstills, held: Vec::new(), bytes: 0 };

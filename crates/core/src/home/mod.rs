@@ -53,6 +53,8 @@ struct Client {
     session: Option<(SessionId, Container)>,
     /// For its first view.
     ticket: Option<Ticket>,
+    /// How many of its turns wait for votes.
+    fenced: usize,
 }
 
 pub struct Home {
@@ -129,7 +131,7 @@ impl Home {
     }
 
     pub fn connected(&mut self, conn: ConnId, principal: Principal) {
-        self.clients.insert(conn, Client { principal, session: None, ticket: None });
+        self.clients.insert(conn, Client { principal, session: None, ticket: None, fenced: 0 });
     }
 
     pub fn disconnected(&mut self, conn: ConnId) {
@@ -186,12 +188,24 @@ impl Home {
     }
 
     fn submit(&mut self, cx: &mut Context, conn: ConnId, turn: Turn) {
-        let Some(Client { principal, session: Some(holder), .. }) = self.clients.get(&conn) else { return };
+        let Some(Client { principal, session: Some(holder), fenced, .. }) = self.clients.get_mut(&conn)
+        else {
+            return;
+        };
         self.writes.open_log(conn, holder.0, &holder.1, principal);
-        let turn = self.lost_sessions.pass(cx, conn, turn);
-        if let Some(turn) = turn.and_then(|turn| self.locks.pass(cx, conn, holder, turn)) {
-            self.take_turn(cx, conn, turn);
+        let Some(turn) = self.lost_sessions.pass(cx, conn, turn) else { return };
+        match self.locks.pass(cx, conn, holder, turn) {
+            Some(turn) => self.take_turn(cx, conn, turn),
+            None => *fenced += 1,
         }
+    }
+
+    /// The sessions whose writes wait for votes or for their causes, or of which `is_held` says that they wait elsewhere.
+    pub fn held_up(&self, is_held: impl Fn(ConnId) -> bool) -> Vec<ConnId> {
+        let waits = |&(&conn, it): &(&ConnId, &Client)| {
+            it.session.is_some() && (it.fenced > 0 || self.lost_sessions.detains(conn) || is_held(conn))
+        };
+        self.clients.iter().filter(waits).map(|(&conn, _)| conn).collect()
     }
 
     fn take_turn(&mut self, cx: &mut Context, conn: ConnId, turn: Turn) {
@@ -209,7 +223,7 @@ impl Home {
                 false => self.cutter_calls.refuse_later(cx, caller, error),
             };
         }
-        let Some(Client { principal, session: Some((session, container)), ticket }) =
+        let Some(Client { principal, session: Some((session, container)), ticket, .. }) =
             self.clients.get_mut(&caller.0)
         else {
             return;
@@ -312,6 +326,7 @@ impl Home {
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter, primaries: &mut Primaries) {
         self.openings.advance(cx, voter);
         for (conn, turn) in self.locks.advance(cx, voter) {
+            self.clients.entry(conn).and_modify(|it| it.fenced -= 1);
             self.take_turn(cx, conn, turn);
         }
         self.writes.advance(cx, primaries, voter);

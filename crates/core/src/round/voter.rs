@@ -56,6 +56,8 @@ struct Followed {
     quorate: bool,
     precedence: Precedence,
     waiting: bool,
+    /// It does not hear this node.
+    is_deaf: bool,
     recalled_all: bool,
     heard: Now,
     node_report_sent: Option<Arc<NodeReport>>,
@@ -187,6 +189,12 @@ impl Voter {
         self.followed
             .as_ref()
             .is_some_and(|followed| followed.quorate && cx.now() < followed.heard + cx.pace().suspicion)
+    }
+
+    /// Whether a majority goes on without this node. One that cannot send may never get a directory that says so.
+    pub fn is_left_out(&self, cx: &Context) -> bool {
+        !cx.directory().is_up(cx.me())
+            || (self.is_quorate(cx) && self.followed.as_ref().is_some_and(|it| it.is_deaf))
     }
 
     /// Whether the site gives no views because it cannot know what it has published.
@@ -345,6 +353,7 @@ impl Voter {
                 quorate: false,
                 precedence: poll.precedence,
                 waiting: false,
+                is_deaf: false,
                 recalled_all: false,
                 heard: cx.now(),
                 node_report_sent: None,
@@ -359,9 +368,10 @@ impl Voter {
         (followed.quorate, followed.waiting, followed.heard) = (poll.quorate, poll.waiting, cx.now());
         (self.may_nudge, self.site_topology) = (!poll.busy, poll.topology);
         self.clock = poll.clock.map(|time| (time, cx.now())).or(self.clock);
+        followed.is_deaf = poll.unheard.contains(&cx.me());
         let current = poll.quorate
             && !poll.waiting
-            && !poll.unheard.contains(&cx.me())
+            && !followed.is_deaf
             && poll.published.is_some_and(|name| cx.is_caught_up() && cx.cuts_mut().publish(name));
         let confirmed =
             followed.echoes.answer(cx.now(), poll).filter(|_| !poll.echo.behind.contains(&cx.me()));
