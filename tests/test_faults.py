@@ -5,6 +5,7 @@ its top say how to run it:
 
     # xfail                  the bug is open, and shows in every run
     # xfail sometimes        the bug is open, and the case may miss it
+    # may miss               the bug is fixed, and the case may miss its trigger
     # also: ARGUMENTS        one more run, with arguments; a mark may follow, after a semicolon
     # heavy                  it takes minutes of processor time, so it does not run beside the light ones
     # needs root
@@ -34,6 +35,7 @@ class BrokenPromiseError(Exception):
 MARKS = {
     "xfail": pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="a known issue"),
     "xfail sometimes": pytest.mark.xfail(raises=BrokenPromiseError, reason="a known issue, in a race"),
+    "may miss": pytest.mark.may_miss,
     "heavy": pytest.mark.heavy,
     "needs root": pytest.mark.skipif(os.geteuid() != 0, reason="needs root"),
 }
@@ -79,6 +81,8 @@ def test_case(case, arguments, tmp_path, request):
     print(said)
     if code == 1 and (verdicts := [line for line in said.splitlines() if line.startswith("expected ")]):
         raise BrokenPromiseError(verdicts[-1])
-    if code == 3 and MARKS["xfail sometimes"].mark in request.node.own_markers:
+    if code == 3 and any(
+        MARKS[it].mark in request.node.own_markers for it in ("xfail sometimes", "may miss")
+    ):
         pytest.skip("the case missed its trigger")
     assert code == 0, f"the experiment did not run: {said.splitlines()[-1:]}"
