@@ -63,7 +63,7 @@ Where several such writes of one file are under way, so that a repeat cannot be 
 **Attempt.** It need not. Writes must go on, and they take no view. A view may wait, and must never go backward.
 
 **Left to try.** A node that has started counts towards the latest cut only once it has learned that cut from a majority of nodes that count, from all nodes, or from `vouch`. Until then new views fail, and name the absent node.
-A smaller step applies that rule only to a directory that is known to be a copy, and leaves snapshots open.
+That is [built for a directory that is known to be a copy](bugs/views/a_restored_node_beside_a_dead_one_denied_a_file.md), and snapshots are left.
 
 **Cost.** At three nodes, a restart beside a dead node stops new views until an operator acts. At five it takes a third fault, or a power cut from which one node does not return.
 

@@ -16,15 +16,16 @@ Only the last was built.
 | Give a lane up whenever a batch is old and its writer has left | At a site whose disks are all slow, each impatient session would throw out the patient ones' writes, without end. |
 | **Close each place where a write can wait** | Chosen. |
 
-## The three places
+## The four places
 | It waits | What ends it |
 | --- | --- |
-| In a client's socket | A challenge, after the node has stood still for 0.5 s, or if the connection was silent for 1 s and the stamp is 1 s off the site's clock. An answer that spans a second standstill gets another challenge. |
+| In a client's socket | A challenge, after the node has stood still for 0.5 s, or if the connection was silent for 1 s and the write was made 1 s ago by the site's clock. An answer that spans a second standstill gets another challenge. |
 | In an unsealed batch | The node gives the lane up for a new one, and truncates it where it was sealed. It needs nobody's word for that, since it knows what it has acknowledged. |
-| On its way to a partner | A partner whose directory does not list the lane as authored asks the author before it stores the copy. |
+| On its way to a partner | A partner whose directory does not list the lane as authored asks the author before it stores the copy. It also asks after [a sync that ended late](bugs/stalls/a_hung_partners_copy_voided_flushed_appends.md). |
+| In its node, for votes, causes or a count | After a standstill of 1 s, the node drops its connection. |
 
 A node gives a lane up if it has stood still for 1 s with unsealed writes. It also does if a batch is 1 s old, one of its writers is gone, and the fault is
-plainly its own: it hears no other machine, is listed as down, or waits only for its own disk. A copy that a partner already has then shows at once, like a dead node's.
+plainly its own: it hears no other machine, a majority does not hear it, or it waits only for its own disk. A copy that a partner already has then shows at once, like a dead node's.
 
 ## What went wrong on the way
 The partner first asked whether the author still *writes* the lane. A restarted node also seals its former lanes, and never answered for those, so acknowledged writes stayed hidden. It now asks whether the author still seals that far.
@@ -34,11 +35,11 @@ Counted from the code, and not timed.
 
 - Sessions with unacknowledged writes in that lane reconnect and resend. A lane that had sealed anything stays in cuts, as after a restart.
 - A copy takes one more round trip while its lane is not listed as authored, as just after a start.
-- While another site's clocks are over 1 s ahead, a session's first write after a second of silence takes one more round trip.
 
 ## What is left
-A write can still be late by about a second, or by as long as its site takes to notice a silent node. By reading, one fault can still make it later: at a site of two nodes, the partner hangs between storing a copy and confirming it. So can these pairs of faults:
+A write can still be late by about a second, or by as long as its site takes to notice a silent node. By reading, one fault can still make it later: at a site of two nodes, the partner has synced a copy and its confirmation does not arrive, as when their link fails just then. So can these pairs of faults:
 
 - The partner is cut off too, and takes the copy before it hears that the author was down.
 - A link fails between a challenge and its answer, or while the node holds the connection off.
-- The node crashes, and its partner is silent when it starts, or had stopped within a second of it.
+- The node crashes, and its partner had stopped within a second of it, or is silent when it starts and so are [the deputies](bugs/stalls/a_dead_partner_kept_an_unacknowledged_delete_alive.md).
+- The partner hangs in a sync, and the author has restarted or is silent when it wakes.
