@@ -214,13 +214,12 @@ async fn receive(
     seat: Option<Seat>,
 ) -> io::Result<()> {
     let show_main = |frame: &Frame| {
-        if let (Some(route), message @ (Message::Topology(_) | Message::Introduction(_))) =
+        if let (Some(route), message @ (Message::Topology(update) | Message::Introduction(update))) =
             (zone, frame.outline())
         {
             main.handle([Input::Peer(from, message.clone())]);
-            if let Message::Topology(update) = message {
-                main.zones.note_greeting(main.me.site, route, &update.topology);
-            }
+            let has_caught_up = matches!(message, Message::Topology(_));
+            main.zones.note_greeting(main.me.site, (from, route), &update.topology, has_caught_up);
         }
     };
     // The greeting may be the first that this process hears of the zone, or of the sender's part in it.

@@ -40,14 +40,28 @@ type Running = BTreeMap<(ZoneId, SiteId), (Arc<Shared>, bool)>;
 #[derive(Default)]
 pub struct Zones {
     running: watch::Sender<Running>,
-    /// The old copies that its neighbours serve. It takes its part in those, so that they outlast new machines.
-    served: Mutex<BTreeSet<(ZoneId, SiteId)>>,
+    /// The old copies that its neighbours keep. It takes its part in those, so that they outlast new machines.
+    neighbours: Mutex<BTreeMap<(ZoneId, SiteId), Keepers>>,
     /// They have been given a policy with the other sites' revocations.
     have_revocations: AtomicBool,
     /// When they had all started.
     started: OnceLock<Instant>,
     /// Wakes the thread that starts and stops them.
     changes: Mutex<Option<mpsc::SyncSender<()>>>,
+}
+
+/// The neighbours that have greeted this node in one of the site's old copies.
+#[derive(Default)]
+struct Keepers {
+    machines: BTreeSet<String>,
+    have_caught_up: bool,
+}
+
+impl Keepers {
+    /// One machine alone acknowledges nothing. But it may have had this one for a partner, on a disk that is gone.
+    fn may_have_writes(&self, has_deleted_its_own: bool) -> bool {
+        self.have_caught_up || self.machines.len() > 1 || !has_deleted_its_own
+    }
 }
 
 fn state(topology: &Topology, node: &Shared) -> MembershipState {
@@ -98,11 +112,22 @@ impl Zones {
         self.changes.lock().iter().for_each(|changes| _ = changes.try_send(()));
     }
 
-    /// A node that has caught up in its zone has sent this topology. One that keeps old copies alone never does.
-    pub fn note_greeting(&self, here: SiteId, route: ZoneRoute, theirs: &Topology) {
+    /// A node of a zone has sent its topology.
+    pub fn note_greeting(
+        &self,
+        here: SiteId,
+        (from, route): (NodeId, ZoneRoute),
+        theirs: &Topology,
+        has_caught_up: bool,
+    ) {
         let has_left = theirs.membership(route.zone, route.from, here).is_some_and(|it| it.state == Left);
-        if has_left && self.served.lock().insert((route.zone, route.from)) {
-            self.wake();
+        if let Some(sender) = theirs.member(from).filter(|_| has_left) {
+            let mut neighbours = self.neighbours.lock();
+            let keepers = neighbours.entry((route.zone, route.from)).or_default();
+            let has_news = has_caught_up && !std::mem::replace(&mut keepers.have_caught_up, true);
+            if keepers.machines.insert(sender.machine.clone()) || has_news {
+                self.wake();
+            }
         }
     }
 
@@ -188,14 +213,23 @@ fn adjust(process: &Process, main: &Arc<Shared>) -> Result<(), plait_store::Erro
     for (zone, placed) in topology.zones() {
         for (id, entry) in placed.memberships().filter(|(_, it)| it.site == here) {
             let dir = directory(process, zone, id);
+            let left = dir.with_extension("left");
             let is_kept = || match dir.exists() {
                 true => !was_closed(process, &dir, (zone, id)),
-                false => zones.served.lock().contains(&(zone, id)),
+                false => zones
+                    .neighbours
+                    .lock()
+                    .get(&(zone, id))
+                    .is_some_and(|it| it.may_have_writes(left.exists())),
             };
             let started = match entry.state {
                 _ if zones.running.borrow().contains_key(&(zone, id)) => continue,
                 Wiped => Ok(None),
-                Left if entry.left_with_proof() && !is_kept() => Ok(None),
+                Left if entry.left_with_proof() && !is_kept() => {
+                    // Without the note, the node only takes part in old copies needlessly.
+                    _ = dir.exists().then(|| std::fs::File::create(&left));
+                    Ok(None)
+                }
                 _ => process.start_placed(main, (zone, id), &dir, &topology).map(Some),
             };
             match started {

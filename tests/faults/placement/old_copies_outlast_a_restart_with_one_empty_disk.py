@@ -1,4 +1,3 @@
-# xfail
 """Brisk, of two nodes, is restored to before it was taken away from a container. It acknowledges a file while it is cut off,
 and after the link heals `plait lost` there has the file. Then both its nodes restart, one on an empty disk.
 `plait lost` must have the file again, since one of its two disks is sound. In the control both keep their disks."""
