@@ -109,6 +109,20 @@ def test_an_outside_site_that_was_restored_keeps_what_it_takes_for_plait_lost(cl
     assert cluster.run("corvel", "lost", "genomes", "--get", write, "-").stdout == b"taken"
 
 
+def test_a_misplaced_delete_is_listed_until_it_is_dismissed(cluster, tmp_path):
+    with restored_afterwards(cluster, "arden", tmp_path):
+        place(cluster, "genomes")
+        cluster.run("brisk", "put", "--flush", "-", "genomes/withdrawn")
+    cluster.connect("arden", "genomes").delete("withdrawn")
+    cluster.dev("heal")
+    eventually(lambda: cluster.status("arden")["misplaced"] == ["genomes"])
+    session = cluster.connect("arden", "genomes")
+    [write] = session.lost()
+    assert (write.path, write.form) == ("withdrawn", "delete")
+    session.dismiss_lost(write)
+    eventually(lambda: not session.lost())
+
+
 def test_a_site_restored_to_before_it_was_taken_away_keeps_what_it_takes_for_plait_lost(
     cluster, corvel, tmp_path
 ):

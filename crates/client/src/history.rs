@@ -76,7 +76,7 @@ pub struct Conflict {
 }
 
 impl Reader {
-    async fn steps(&self, query: HistoryQuery) -> Result<Page<Steps>> {
+    pub(crate) async fn steps(&self, query: HistoryQuery) -> Result<Page<Steps>> {
         let Value::History(pages) = self.ask(Read::History(query)).await? else {
             return Err(unexpected());
         };

@@ -13,12 +13,14 @@ use plait_model::topology::{Departure, ZoneId};
 use plait_model::{Change, LaneId, LogId, Path, Time, View};
 use plait_net::tls::Peer;
 use plait_protocol::Error;
-use plait_protocol::wire::client::{At, Call, Read, Value};
+use plait_protocol::session::Draft;
+use plait_protocol::wire::client::{At, Call, Edit, Read, Value};
 
 pub use self::copy::{LostCopy, MissingBytes};
+use self::misplaced::Misplaced;
 use self::reasons::Reasons;
 use crate::port::{Machine, unexpected};
-use crate::{Listing, Pending, Reader, Result, Session};
+use crate::{Pending, Reader, Result, Session};
 
 /// The zone that has a write, or the old copies that do.
 type Source = (ZoneId, Option<Departure>);
@@ -42,7 +44,7 @@ pub struct LostWrite {
     record: Path,
     pub group: Group,
     source: Source,
-    is_misplaced_file: bool,
+    misplaced: Option<Misplaced>,
 }
 
 /// A container's lost writes at one view, which it leases: unsaved files, the latest first, and then the others by path.
@@ -53,8 +55,8 @@ pub struct LostWrites {
     next: Option<LostQuery>,
     reasons: Reasons,
     gaps: Gaps,
-    /// Then the files that may not have been shipped, if the container belongs elsewhere.
-    files: Option<(Listing, misplaced::Shipped)>,
+    /// Then the changes that may not have been shipped, if the container belongs elsewhere.
+    misplaced: Option<misplaced::Entries>,
     /// Then those of another zone.
     rest: Option<Box<LostWrites>>,
     /// The list ends with this error, if there may be more than the site can give.
@@ -105,14 +107,10 @@ impl LostWrites {
                 return Ok(writes);
             }
         }
-        while let Some((files, shipped)) = &mut self.files
-            && let Some(stat) = files.next().await?
-        {
-            if let Some(write) = misplaced::describe(&self.reader, stat, shipped).await? {
-                return Ok(vec![write]);
-            }
+        match &mut self.misplaced {
+            Some(entries) => entries.next_page().await,
+            None => Ok(Vec::new()),
         }
-        Ok(Vec::new())
     }
 
     /// All that are left.
@@ -166,11 +164,17 @@ impl LostWrites {
                 record,
                 group,
                 source: self.reader.session().source(),
-                is_misplaced_file: false,
+                misplaced: None,
             });
         }
+        self.reader.with_users(writes).await
+    }
+}
+
+impl Reader {
+    async fn with_users(&self, mut writes: Vec<LostWrite>) -> Result<Vec<LostWrite>> {
         let logs: Vec<_> = writes.iter().map(|write| write.log).collect();
-        let users = self.reader.authors(logs.into_iter()).await?;
+        let users = self.authors(logs.into_iter()).await?;
         writes.iter_mut().for_each(|write| write.user.clone_from(&users[&write.log]));
         Ok(writes)
     }
@@ -215,7 +219,7 @@ impl Session {
             next,
             gaps: gaps(&status),
             reasons: status.into(),
-            files: None,
+            misplaced: None,
             rest: None,
             unlisted: None,
         })
@@ -251,17 +255,22 @@ impl Session {
         let writes = Vec::from_iter(writes.iter().filter(|it| it.source == self.source()));
         const IN_FLIGHT: usize = 1024;
         let mut queued = VecDeque::<Pending>::new();
-        for &LostWrite { ref record, group, time, id, is_misplaced_file, .. } in writes {
-            if queued.len() == IN_FLIGHT
+        for &LostWrite { ref record, group, time, id, ref misplaced, .. } in writes {
+            while queued.len() >= IN_FLIGHT
                 && let Some(oldest) = queued.pop_front()
             {
                 oldest.await?;
             }
-            let change = match is_misplaced_file {
-                true => Change::Delete,
-                false => Change::Dismiss(Dismissal { group, through: id.through.min(time) }.into()),
-            };
-            queued.push_back(self.start_change(record, change).await?);
+            if misplaced == &Some(Misplaced::Snapshot) {
+                let edits = vec![Edit { path: record.clone(), change: Change::Delete }];
+                queued.push_back(self.queue(Draft { edits, snapshot: true, ..Draft::default() }).await?);
+                continue;
+            }
+            let dismissal = Dismissal { group, through: id.through.min(time) };
+            queued.push_back(self.start_change(record, Change::Dismiss(dismissal.into())).await?);
+            if misplaced == &Some(Misplaced::File) {
+                queued.push_back(self.start_change(record, Change::Delete).await?);
+            }
         }
         for pending in queued {
             pending.await?;

@@ -13,7 +13,8 @@ impl Upload {
         let (session, path) = (self.session().clone(), Path::file(path)?);
         let why = why[..why.floor_char_boundary(lost::WHY)].to_owned();
         let time = session.site_time().await?;
-        let record = Unsaved::record(time, session.port().act(|machine, _| machine.unique_number()));
+        let record =
+            Unsaved::record(time, session.port().act(|machine, _| machine.unique_number()), session.id());
         self.mend();
         self.store(record, |pieces| Change::Unsaved(Unsaved { path, why, pieces }.into())).await
     }

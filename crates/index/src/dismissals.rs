@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use plait_model::lost::{Dismissal, Group};
-use plait_model::{Change, OrderKey, Position, Time, codec};
+use plait_model::{Change, OrderKey, Position, SessionId, Time, codec};
 
 use crate::error::Result;
 use crate::key;
@@ -20,6 +20,18 @@ pub fn store(rows: &mut Rows, name: &[u8], (key, position): (OrderKey, Position)
 pub fn group_of(record: &Record) -> Group {
     let (session, appends) = (record.key.session, matches!(record.change, Change::Append { .. }));
     record.to_file.map_or(Group::Partial(record.key), |born| Group::Void { session, born, appends })
+}
+
+/// Whether the session has dismissed something at the path. Its delete there is then a part of that.
+pub fn is_dismisser(table: &dyn Table, name: &[u8], session: SessionId) -> Result<bool> {
+    let mut cursor = Cursor::name(table, &key::dismissals(name))?;
+    while let Some((row, _)) = cursor.row() {
+        if key::parse_record(row)?.0.session == session {
+            return Ok(true);
+        }
+        cursor.advance()?;
+    }
+    Ok(false)
 }
 
 /// Up to when each of a path's groups is dismissed.

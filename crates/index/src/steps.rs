@@ -42,7 +42,7 @@ pub struct Walk<'a, 'b> {
     pub last_writer: Option<(SiteId, bool)>,
 }
 
-fn action_of(change: Change) -> Action {
+pub fn action_of(change: Change) -> Action {
     let departs = change.departure().is_some();
     match change.split_file().0 {
         Change::Put { mut attrs, .. } => match (origin::take(&mut attrs.meta), attrs.kind) {

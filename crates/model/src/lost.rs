@@ -31,8 +31,13 @@ pub struct Unsaved {
 
 impl Unsaved {
     /// The path of a new record. Later ones sort first.
-    pub fn record(time: Time, unique: u64) -> Path {
-        Path::file(format!("{:016x}{unique:016x}", !time)).expect("digits make a path")
+    pub fn record(time: Time, unique: u64, session: SessionId) -> Path {
+        Path::file(format!("{:016x}{unique:016x}{session:016x}", !time)).expect("digits make a path")
+    }
+
+    /// Whether the session may use that path. At any other it could replace someone else's file.
+    pub fn is_record_of(record: &Path, session: SessionId) -> bool {
+        record.as_bytes().ends_with(format!("{session:016x}").as_bytes())
     }
 
     /// What it does among the unsaved files. Metadata is text, so each byte of the path becomes a character.
@@ -78,6 +83,8 @@ pub enum Group {
     },
     /// The file that the put with this key replaced, though that expected a [vacant] path.
     Displaced(OrderKey),
+    /// What the change with this key left of the path, outside its container's zone.
+    Misplaced(OrderKey),
 }
 
 /// Takes a group off the list, unless it has writes after `through`.
@@ -102,6 +109,7 @@ pub enum Form {
     /// There are none.
     Delete,
     Attributes,
+    Snapshot,
 }
 
 impl Form {
@@ -114,6 +122,7 @@ impl Form {
             Self::Writes => "writes",
             Self::Delete => "delete",
             Self::Attributes => "attributes",
+            Self::Snapshot => "snapshot",
         }
     }
 }

@@ -1,5 +1,4 @@
-# xfail
-# also: snapshot; xfail
+# also: snapshot
 """Brisk is cut off, acknowledges the delete of a flushed file in a placed container, and is taken away with `--force`.
 The delete must show at Arden, or `plait lost` at Brisk list it. With `snapshot`, Brisk puts a file, takes a snapshot and
 deletes the file: then its bytes must be in that snapshot at some site, or in `plait lost`.
@@ -42,4 +41,12 @@ else:
     paths = [json.loads(line)["path"] for line in listing.splitlines()]
     exists = at("arden", "genomes").exists("withdrawn")
     check("the delete", not exists or "withdrawn" in paths, f"the file exists: {exists}, listed: {paths}")
+if not CONTROL:
+    entries = lambda: map(json.loads, cli("brisk", "lost", "genomes", "--json", check=True).stdout.splitlines())
+    left = {it["id"]: (it["path"], it["form"]) for it in entries()}
+    check("the snapshot", ("freeze", "snapshot") in left.values(), left)
+    for id in list(left):
+        cli("brisk", "lost", "genomes", "--dismiss", id, check=True)
+        dismissed, listed = left.pop(id), [it["id"] for it in entries()]
+        check(f"dismissing {dismissed} takes only that away", listed == list(left), listed)
 verdict("that each acknowledged change shows or is listed")

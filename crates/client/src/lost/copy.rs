@@ -8,9 +8,9 @@ use plait_model::{Kind, Ranges, View, late, limits};
 use plait_protocol::Error;
 use plait_protocol::wire::client::{Content, Value};
 
-use super::{LostWrite, LostWrites, ask, reasons};
+use super::{LostWrite, LostWrites, Misplaced, ask, reasons};
 use crate::port::unexpected;
-use crate::{Download, Reader, Result};
+use crate::{Download, Reader, Result, Stat};
 
 const WINDOW: u64 = limits::REPLY as u64;
 /// The most ranges that an error names.
@@ -109,8 +109,17 @@ impl LostWrites {
             .find(|it| it.session().source() == write.source)
             .unwrap_or(self);
         let missing = MissingBytes { are_listed: reasons::tells_of_gaps(&write.why), found: Arc::default() };
-        if write.is_misplaced_file {
-            let mut file = lost.reader.download(&write.path, 0, None).await?;
+        if let Some(misplaced) = &write.misplaced {
+            let mut file = match misplaced {
+                Misplaced::File => lost.reader.download(&write.path, 0, None).await?,
+                Misplaced::Kept(view) => {
+                    Reader::kept(lost.session(), view.clone()).download(&write.path, 0, None).await?
+                }
+                Misplaced::Delete | Misplaced::Snapshot => {
+                    let stat = Stat::implicit_dir(write.path.clone());
+                    Download { stat, chunks: stream::empty().boxed() }
+                }
+            };
             (file.stat.kind, file.stat.mode) = (Kind::File, late::MODE);
             return Ok(LostCopy { file, missing });
         }

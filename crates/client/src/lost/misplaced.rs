@@ -3,76 +3,20 @@
 //! They are ordinary files of the default zone, or of one that the site has left. No other session on the container looks there,
 //! and no other site has them.
 
+mod entries;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use plait_model::Time;
 use plait_model::access::ANY_CONTAINER;
-use plait_model::cut::Elsewhere;
-use plait_model::lost::{Form, Group, Id};
 use plait_model::status::{Placed, Status};
-use plait_model::topology::{Departure, ZoneId};
-use plait_model::{Kind, LaneId, OrderKey, Path, Position, Time};
-use plait_protocol::wire::client::{Call, Value, ZoneChoice};
+use plait_model::topology::ZoneId;
+use plait_protocol::wire::client::{Call, ZoneChoice};
 
-use super::{LostWrite, LostWrites, unexpected};
-use crate::{ClientConfig, Error, Options, Reader, Result, Session, Stat};
-
-const WHY: &str =
-    "a node with an old disk took it before it knew of the container's placement; only this site has it";
-
-/// The writes in old copies that the other sites are sure to have.
-pub struct Shipped {
-    /// When the site left. A later write can have an earlier time, if its clocks are behind.
-    left_at: Time,
-    published: Elsewhere,
-    /// `None` in the default zone, whose batches leave the site without these writes.
-    departure: Option<Departure>,
-}
-
-impl Shipped {
-    async fn has(&self, reader: &Reader, path: &Path, write: OrderKey) -> Result<bool> {
-        if write.time > self.left_at {
-            return Ok(false);
-        }
-        let step = reader.steps_from(path, write, 1).await?.steps.pop().filter(|step| step.key == write);
-        Ok(step.is_some_and(|step| self.contains(step.position)))
-    }
-
-    /// Whether the write came from another site, or one has published it.
-    fn contains(&self, write: Position) -> bool {
-        self.departure.is_some_and(|it| {
-            write.lane.author().site != it.id || self.published.0.values().any(|cut| cut.contains(write))
-        })
-    }
-}
-
-/// A directory that exists only through its children is no write.
-pub async fn describe(reader: &Reader, stat: Stat, shipped: &Shipped) -> Result<Option<LostWrite>> {
-    let Some(last) = stat.last else { return Ok(None) };
-    if shipped.has(reader, &stat.path, last).await? {
-        return Ok(None);
-    }
-    let (user, group) = (reader.last_change(&stat).await?.and_then(|it| it.user), Group::Displaced(last));
-    let form = match stat.kind {
-        Kind::Directory => Form::Directory,
-        Kind::Symlink => Form::Symlink,
-        _ => Form::File,
-    };
-    Ok(Some(LostWrite {
-        id: Id::of(&stat.path, group, last.time),
-        path: stat.path.clone(),
-        user,
-        time: last.time,
-        why: WHY.into(),
-        form,
-        size: stat.size,
-        log: (LaneId(0), 0),
-        record: stat.path,
-        group,
-        source: reader.session().source(),
-        is_misplaced_file: true,
-    }))
-}
+pub use self::entries::{Entries, Misplaced};
+use super::LostWrites;
+use crate::{ClientConfig, Error, Options, Result, Session};
 
 /// A session on the container in each place where the site may have such files. The other sites have what is there up to
 /// the time beside it.
@@ -152,15 +96,11 @@ impl Session {
         Ok(!self.lost_in_its_zone().await?.next_page().await?.is_empty())
     }
 
-    /// For a session outside its container's zone: the lost writes there, and the files that no other site is known to have
+    /// For a session outside its container's zone: the lost writes there, and the changes that no other site is known to have
     /// had when this one left.
     pub async fn lost_with_files(&self, left_at: Time) -> Result<LostWrites> {
-        let Value::Elsewhere(published) = self.call(Call::Elsewhere).await?.value else {
-            return Err(unexpected());
-        };
         let lost = self.lost_in_its_zone().await?;
-        let shipped = Shipped { left_at, published, departure: self.source().1 };
-        Ok(LostWrites { files: Some((lost.reader.list("", true)?, shipped)), ..lost })
+        Ok(LostWrites { misplaced: Some(Entries::new(lost.reader.clone(), left_at).await?), ..lost })
     }
 
     /// Clears [`Placed::has_old_copies`] where no running node has any.
@@ -175,14 +115,14 @@ impl Session {
         }
     }
 
-    /// Those of the placed containers that have such files.
+    /// Those of the placed containers that have such changes.
     pub(crate) async fn misplaced(&self, placed: &[Placed]) -> Result<Vec<String>> {
         let mut found = Vec::new();
         for container in self.containers_in_its_zone(false).await? {
             let container = container.to_string();
             if placed.iter().any(|it| it.containers.contains(&container))
                 && let Some(session) = self.visit(ZoneId::DEFAULT, &container, self.1.timeout).await?
-                && session.latest().list("", false)?.next().await?.is_some()
+                && !Entries::new(session.latest(), 0).await?.next_page().await?.is_empty()
             {
                 found.push(container);
             }

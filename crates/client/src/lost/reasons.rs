@@ -68,7 +68,7 @@ impl Reasons {
             Group::Void { .. } => vec![VOID.into()],
             Group::Partial(_) => vec![PARTIAL.into()],
             Group::Displaced(_) => vec![DISPLACED.into()],
-            Group::Held { .. } => Vec::new(),
+            Group::Held { .. } | Group::Misplaced(_) => Vec::new(),
         };
         if hidden.is_held {
             why.push(self.of_log(hidden.position)?);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use plait_model::access::{ANY_CONTAINER, Allowance, Policy, Subject};
-use plait_model::lost::UNSAVED;
+use plait_model::lost::{UNSAVED, Unsaved};
 use plait_model::status::{HoldCause, Status};
 use plait_model::topology::Placement;
 use plait_model::{Change, Container, SessionId, Time};
@@ -166,6 +166,10 @@ impl Client {
 
     pub fn check_op(&self, policy: &Policy, op: &Op) -> Result<(), String> {
         self.check(needs::of_op(op))?;
+        let is_own = |record| self.session.as_ref().is_some_and(|it| Unsaved::is_record_of(record, it.id));
+        if op.edits.iter().any(|edit| matches!(edit.change, Change::Unsaved(_)) && !is_own(&edit.path)) {
+            return Err("the record of an unsaved file must name its own session".into());
+        }
         let Some(session) = self.session.as_ref().filter(|_| self.is_limited()) else { return Ok(()) };
         let moves_the_future = |change: &Change| {
             change

@@ -76,12 +76,17 @@ pub fn check_need(cx: &Context, container: &Container, need: Need) -> Result<(),
     if is_refused { Err(elsewhere(cx, container)) } else { Ok(()) }
 }
 
+/// Whether what this node has of the container is misplaced, or old copies.
+pub fn is_outside(cx: &Context, container: &Container) -> bool {
+    cx.cluster_topology().zone_of(container.as_str()) != cx.zone() || (cx.zone().is_placed() && has_left(cx))
+}
+
 /// Outside its container's zone, a session can only delete what was taken there by mistake.
 pub fn check_write(cx: &Context, container: &Container, op: &Op) -> Result<(), Refusal> {
     let topology = cx.cluster_topology();
-    if topology.zone_of(container.as_str()) != cx.zone() || (cx.zone().is_placed() && has_left(cx)) {
+    if is_outside(cx, container) {
         let only_deletes = op.edits.iter().all(|it| matches!(it.change, Change::Delete | Change::Dismiss(_)));
-        if op.payload.is_some() || op.snapshot || !only_deletes {
+        if op.payload.is_some() || (op.snapshot && op.source.is_some()) || !only_deletes {
             return Err(Refusal::anywhere(Error::Denied(elsewhere(cx, container))));
         }
     } else if topology.placement.pending.contains(container) && needs::of_op(op) != Need::Nothing {

@@ -1,12 +1,14 @@
 //! Questions about the past.
 
 use plait_model::history::{AsOf, HistoryQuery, Reach, Step, Steps};
+use plait_model::lost::Group;
 use plait_model::page::Page;
 use plait_model::query::{Answer, Ask, Found};
 use plait_model::{Container, OrderKey, Path, Position, SessionId, limits};
 
 use super::page::Pager;
 use crate::as_of::PastTable;
+use crate::dismissals::{Dismissed, is_dismisser};
 use crate::error::{Error, Result};
 use crate::folders::Folders;
 use crate::history::Reader;
@@ -51,7 +53,8 @@ pub fn answer(
     decided_by: &mut Vec<Position>,
 ) -> Result<Found> {
     let page = page(now, container, query, reach)?;
-    decided_by.extend(page.items.iter().flat_map(|path| &path.steps).map(|step| step.position));
+    let positions = page.items.iter().flat_map(|path| &path.steps).map(|step| step.position);
+    decided_by.extend(positions.filter(|&position| now.sight.has(position)));
     Ok(Found::History(page.pack()))
 }
 
@@ -69,8 +72,12 @@ fn page(now: Reader, container: &Container, query: &HistoryQuery, reach: &Reach)
             let items = vec![Steps { path: path.clone(), steps, rest }];
             return Ok(Page { items, until: None });
         }
+        HistoryQuery::FirstOf { path, group } => {
+            let items = Vec::from_iter(super::lost::first_of(now, container.as_str(), path, *group)?);
+            return Ok(Page { items, until: None });
+        }
         HistoryQuery::Below { dir, after } => (dir, after),
-        HistoryQuery::Conflicts { after } => (&root, after),
+        HistoryQuery::Conflicts { after } | HistoryQuery::Removals { after } => (&root, after),
     };
     let pager = Pager::new(container.as_str(), dir, after.as_ref(), u32::MAX, now.tuning, unused);
     pager.walk(now.table, |pager, name, cursor| {
@@ -85,6 +92,7 @@ fn page(now: Reader, container: &Container, query: &HistoryQuery, reach: &Reach)
                 }
                 (sides, None)
             }
+            HistoryQuery::Removals { .. } => (Vec::from_iter(removal(now, name, walk)?), None),
             _ => latest(walk, EACH)?,
         };
         if !steps.is_empty() {
@@ -93,6 +101,15 @@ fn page(now: Reader, container: &Container, query: &HistoryQuery, reach: &Reach)
         }
         Ok(())
     })
+}
+
+fn removal(now: Reader, name: &[u8], mut walk: Walk) -> Result<Option<Step>> {
+    walk.reach = 0;
+    let Some(step) = walk.next()?.map(|it| it.step).filter(|it| it.action.removes()) else { return Ok(None) };
+    let dismissed = Dismissed::at(now.table, name, |position| now.sight.has(position))?;
+    let is_settled = dismissed.has(Group::Misplaced(step.key), step.key.time)
+        || is_dismisser(now.table, name, step.key.session)?;
+    Ok((!is_settled).then_some(step))
 }
 
 fn latest(mut walk: Walk, most: usize) -> Result<(Vec<Step>, Option<OrderKey>)> {

@@ -3,6 +3,7 @@
 
 mod copy;
 mod displaced;
+mod first;
 mod held;
 mod unsaved;
 mod void;
@@ -19,6 +20,7 @@ use plait_model::{Path, Position, limits};
 
 use self::copy::Writes;
 pub use self::displaced::is_listed as has_displaced;
+pub use self::first::first_of;
 pub use self::unsaved::{latest as latest_unsaved, usage as unsaved_usage};
 use super::page::Pager;
 use crate::dismissals::Dismissed;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::lost::Group;
 use crate::page::Item;
 use crate::{OrderKey, Path, Position, SiteId, Time};
 
@@ -52,6 +53,12 @@ pub enum HistoryQuery {
     Below { dir: Path, after: Option<Path> },
     /// A page of the paths that have a conflict, each with the last change of each side.
     Conflicts { after: Option<Path> },
+    /// A page of the paths that were last removed, however long ago, each with that change. Dismissals and what they
+    /// dismiss are left out.
+    Removals { after: Option<Path> },
+    /// The first change of a lost write, held back or not. The page is empty if there is none, and may have no
+    /// step if that is dismissed. A [misplaced](Group::Misplaced) one is the last change up to its key.
+    FirstOf { path: Path, group: Group },
 }
 
 /// What a change did to its path.

@@ -91,8 +91,8 @@ impl Oracle {
                 session == key.session && (appends == is_append || (is_append && may_go_with_a_put))
             }
             Group::Partial(write) => write == key,
-            // Neither has a write that never showed.
-            Group::Unsaved | Group::Displaced(_) => false,
+            // None has a write that never showed.
+            Group::Unsaved | Group::Displaced(_) | Group::Misplaced(_) => false,
         })
     }
 

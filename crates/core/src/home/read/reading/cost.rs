@@ -36,7 +36,9 @@ impl Reading {
                 Cost { look_ups: 0, bytes: PAGE }
             }
             Read::Lost(LostQuery::Unsaved { .. } | LostQuery::Hidden { .. })
-            | Read::History(HistoryQuery::Below { .. } | HistoryQuery::Conflicts { .. })
+            | Read::History(
+                HistoryQuery::Below { .. } | HistoryQuery::Conflicts { .. } | HistoryQuery::Removals { .. },
+            )
             | Read::Search(..) => Cost { look_ups: 0, bytes: PAGE },
             _ => Cost::default(),
         }

@@ -106,7 +106,9 @@ impl Reading {
     pub(super) fn asks_for_history(&self, query: &HistoryQuery) -> Vec<(ShardId, Ask)> {
         let whole = Query::History(query.clone(), self.reach.clone().unwrap_or_default());
         match query {
-            HistoryQuery::Changes { path, .. } => vec![self.owner(path, whole)],
+            HistoryQuery::Changes { path, .. } | HistoryQuery::FirstOf { path, .. } => {
+                vec![self.owner(path, whole)]
+            }
             _ => self.everyone(whole).collect(),
         }
     }
