@@ -1,4 +1,3 @@
-# xfail
 """A cluster's only site is backed up, Kim is revoked, and the site is restored in place with `rsync -a --delete`. The manual says
 that the site then waits for `vouch`, which brings it the revocation. So Kim must neither read nor replace a file. In the
 control the data directories are deleted before `rsync` puts them back."""

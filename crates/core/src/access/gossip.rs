@@ -29,7 +29,7 @@ const GRACE: Duration = ms(3000);
 const ABSENCE: Duration = ms(2000);
 const SECRET_EVERY: Time = DAY;
 
-/// A node that has been paused, and lets no session in yet.
+/// A node that may have missed a revocation, and lets no session in yet.
 struct Catching {
     since: Now,
     heard: BTreeSet<NodeId>,
@@ -84,10 +84,14 @@ fn other_sites(cx: &Context) -> impl Iterator<Item = &Site> {
 impl Gossip {
     pub fn new(cx: &mut Context) -> Self {
         cx.emit(Output::Policy(cx.policy().clone()));
+        // The round by which it catches up asks no small site.
+        let has_only_small_sites = cx.zone() == ZoneId::DEFAULT
+            && cx.other_sites().next().is_none()
+            && other_sites(cx).next().is_some();
         Self {
             saving: None,
             start: cx.next_id(),
-            catching: None,
+            catching: has_only_small_sites.then(|| Catching { since: cx.now(), heard: BTreeSet::new() }),
             has_compared: false,
             has_heard_abroad: false,
             behind: cx.now(),
