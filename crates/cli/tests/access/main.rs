@@ -1,5 +1,6 @@
 //! What a client that ignores the rules can and cannot do to a running cluster.
 
+mod dismissals;
 mod long_files;
 mod pipelining;
 mod rig;

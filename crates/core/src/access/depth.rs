@@ -23,8 +23,9 @@ struct Turns {
     last: Path,
 }
 
+/// Each user of a container has turns of her own, so that none waits for another's.
 #[derive(Default)]
-pub struct Depths(BTreeMap<Container, Turns>);
+pub struct Depths(BTreeMap<(Container, String), Turns>);
 
 /// The directories above `path` that may cost time, nearest first.
 fn costly(path: &Path) -> impl Iterator<Item = &[u8]> {
@@ -37,15 +38,15 @@ fn paced_paths(op: &Op) -> impl Iterator<Item = &Path> {
 }
 
 impl Depths {
-    pub fn must_wait(&self, cx: &mut Context, container: &Container, op: &Op) -> bool {
-        let turn = self.0.get(container).map(|turns| turns.pacer.next());
-        let turn = turn.filter(|&turn| cx.now() < turn && paced_paths(op).next().is_some());
+    pub fn must_wait(&self, cx: &mut Context, (container, user): (&Container, &str), op: &Op) -> bool {
+        let turns = paced_paths(op).next().and_then(|_| self.0.get(&(container.clone(), user.into())));
+        let turn = turns.map(|turns| turns.pacer.next()).filter(|&turn| cx.now() < turn);
         turn.inspect(|&turn| cx.wake_at(turn)).is_some()
     }
 
-    pub fn admitted(&mut self, now: Now, container: &Container, op: &Op) {
+    pub fn admitted(&mut self, now: Now, (container, user): (&Container, &str), op: &Op) {
         for path in paced_paths(op) {
-            let Turns { pacer, last } = self.0.entry(container.clone()).or_default();
+            let Turns { pacer, last } = self.0.entry((container.clone(), user.into())).or_default();
             let shared = last.as_bytes().iter().zip(path.as_bytes()).take_while(|(a, b)| a == b).count();
             pacer.book(now, COST * costly(path).take_while(|dir| dir.len() >= shared).count() as u32);
             *last = path.clone();

@@ -7,6 +7,7 @@ mod ceiling;
 mod client;
 mod counter;
 mod depth;
+mod dismissals;
 mod gossip;
 mod leftovers;
 mod needs;
@@ -38,6 +39,7 @@ pub use self::ceiling::MOST_AHEAD;
 use self::client::Client;
 use self::counter::Counter;
 use self::depth::Depths;
+use self::dismissals::Dismissals;
 use self::gossip::Gossip;
 use self::needs::Need;
 use self::quota::Accounts;
@@ -75,6 +77,7 @@ pub struct Guard {
     clock: Time,
     ceiling: Ceiling,
     depths: Depths,
+    dismissals: Dismissals,
 }
 
 /// Greetings wait for this, since it mostly takes moments. If it does not, writes are checked before they show.
@@ -104,6 +107,7 @@ impl Guard {
             clock,
             ceiling: Ceiling::default(),
             depths: Depths::default(),
+            dismissals: Dismissals::default(),
         }
     }
 
@@ -153,6 +157,7 @@ impl Guard {
         self.holding.remove(&conn);
         self.expiring.remove(&(client.who.credential.terms.expires.unwrap_or(0), conn));
         self.calls.forget(conn);
+        self.dismissals.forget(cx, conn);
         for (_, continuation) in self.continuations.extract_if(caller::all_on(conn), |_, _| true) {
             if let Continuation::Record(act) = continuation {
                 let error = Some("the connection ended before the outcome was known".into());

@@ -60,6 +60,7 @@ impl Guard {
                     if let Some(client) = self.clients.get_mut(&conn) {
                         client.discarding = true;
                     }
+                    self.dismissals.forget(cx, conn);
                     home.refuse(cx, conn, op, refusal);
                 }
                 Verdict::End(reply) => {
@@ -102,7 +103,7 @@ impl Guard {
             Request::Write(op) if cx.may_be_removed() => {
                 Verdict::Refuse(op, Refusal::here(Error::Unavailable(MAY_BE_REMOVED.into())))
             }
-            Request::Write(op) if self.depths.must_wait(cx, &container, &op) => {
+            Request::Write(op) if self.depths.must_wait(cx, (&container, &client.who.name), &op) => {
                 Verdict::Hold(Request::Write(op))
             }
             Request::Write(op) => {
@@ -126,13 +127,21 @@ impl Guard {
                     let error = Error::Invalid("the operation's time is ahead of the site's".into());
                     return Verdict::Refuse(op, Refusal::here(error));
                 }
+                match self.dismissals.decide(cx, (conn, client), &container, &op) {
+                    Decision::Admit => {}
+                    Decision::Wait => return Verdict::Hold(Request::Write(op)),
+                    Decision::Refuse(error) => {
+                        let elsewhere = matches!(error, Error::Unavailable(_));
+                        return Verdict::Refuse(op, Refusal { error, elsewhere });
+                    }
+                }
                 let decide =
                     |quota| self.accounts.decide(cx, voter, (&container, quota), &mut client.spender, &op);
                 let is_exempt = client.who.admin && op.salvages();
                 match policy.quota(&container).filter(|_| !is_exempt).map_or(Decision::Admit, decide) {
                     Decision::Admit => {
                         client.admitted(cx, &op);
-                        self.depths.admitted(cx.now(), &container, &op);
+                        self.depths.admitted(cx.now(), (&container, &client.who.name), &op);
                         Verdict::Pass(Request::Write(op))
                     }
                     Decision::Wait => Verdict::Hold(Request::Write(op)),

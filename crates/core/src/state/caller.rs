@@ -27,6 +27,8 @@ pub enum Purpose {
     Truncation,
     /// The list of containers, for those that are misplaced.
     Containers,
+    /// Whose a lost write is.
+    Owner,
 }
 
 /// A read that the node makes for itself, one at a time.

@@ -64,7 +64,7 @@ pub struct Io {
     pub loopback: VecDeque<Message>,
     pub wake: Now,
     /// One for each [`Purpose`].
-    pub(super) own_reads: [OwnReads; 3],
+    pub(super) own_reads: [OwnReads; 4],
     rng: StdRng,
     last_id: u64,
 }
@@ -341,7 +341,10 @@ impl Context {
     pub fn finish(&mut self, (conn, id): Caller, result: Result<Response, Error>) {
         match conn {
             caller::OWN => {
-                if self.io.own_reads[Purpose::Truncation as usize].awaits(id) {
+                if [Purpose::Truncation, Purpose::Owner]
+                    .iter()
+                    .any(|&it| self.io.own_reads[it as usize].awaits(id))
+                {
                     self.wake_now();
                 }
                 if let Some(reads) = self.io.own_reads.iter_mut().find(|reads| reads.awaits(id)) {

@@ -1,6 +1,6 @@
 //! Limited credentials and quotas, through wrong clocks and old disks.
 
-use futures::future::join;
+use futures::future::{Either, join, select};
 use plait_client::{Error, LockKey, LockKind, Path, Result, Span};
 use plait_core::Principal;
 use plait_model::SiteId;
@@ -77,6 +77,21 @@ fn one_that_is_cut_off_for_longer_ends_the_session_when_it_hears_another() {
         sim.sleep(SOON).await;
         assert!(matches!(client.get("f").await, Err(Error::Denied(_))));
         assert!(is_denied(sim, node(1, 1)).await);
+    });
+}
+
+#[test]
+fn a_deep_put_waits_for_no_other_users_deep_deletes() {
+    unsettled_case(&[THREE], async |sim| {
+        let deep = |top: usize| format!("{top}{}", "/a".repeat(1000));
+        let (kim, other) = (open_limited(sim, node(0, 0), false).await.unwrap(), open(sim, node(0, 0)).await);
+        let mut deletes = Vec::new();
+        for top in 1..100 {
+            deletes.push(kim.start(&deep(top), Effect::Delete).await.unwrap());
+        }
+        let path = deep(0);
+        let (put, half) = (Box::pin(other.put(&path, "x")), Box::pin(deletes.remove(50).acknowledged()));
+        assert!(matches!(select(put, half).await, Either::Left((Ok(()), _))));
     });
 }
 
