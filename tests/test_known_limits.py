@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -13,6 +14,7 @@ import pytest
 from harness import PATIENCE, eventually, noise
 from mounts import mounted, opened
 from test_known_issues import BROKEN, MIB, PROMISE, catch_up, own_cluster, partitioned, pytestmark  # noqa: F401
+from wiretap import on_disk
 
 # ruff: noqa: F811
 
@@ -142,6 +144,28 @@ def test_files_that_appends_make_stay_within_the_quota(cluster, container, arden
         for number in range(20):
             arden.append(f"{number}", b"x")
     assert len(list(arden.list())) <= 3, PROMISE
+
+
+def test_a_node_tells_a_stranger_nothing_of_addresses(cluster):
+    addresses = [cluster.status(site)["nodes"][0]["address"] for site in ("arden", "brisk")]
+    with socket.create_connection(addresses[0].rsplit(":", 1), PATIENCE) as stranger:
+        stranger.sendall(b"\xf0" + "\n".join([*addresses, "none"]).encode())
+        stranger.shutdown(socket.SHUT_WR)
+        assert len(set(stranger.makefile("rb").read())) < 2, PROMISE
+
+
+def test_a_site_that_is_taken_away_keeps_no_snapshots_name(new_cluster):
+    cluster = new_cluster("--sites", "arden,brisk", "--nodes", "2")
+    cluster.admin("place", "test", "--sites", "arden,brisk")
+    with cluster.connect("brisk") as session:
+        session.put("f", b"")
+        session.create_snapshot("SECRET")
+        session.flush(PATIENCE)
+    cluster.admin("place", "test", "--sites", "arden")
+    eventually(
+        lambda: not list(cluster.dir.glob("brisk-*/data/placed/*/lanes")), "Brisk to delete its copies"
+    )
+    assert not on_disk(cluster, "brisk", b"SECRET"), PROMISE
 
 
 def test_a_version_stays_for_a_day_though_the_disks_fill(new_cluster):

@@ -7,7 +7,9 @@ if TYPE_CHECKING:
     from ._native import Lost
 
 Kind: TypeAlias = Literal["file", "directory", "symlink", "fifo", "socket"]
-Form: TypeAlias = Literal["file", "appends", "writes", "symlink", "directory", "delete", "attributes", "snapshot"]
+Form: TypeAlias = Literal[
+    "file", "appends", "writes", "symlink", "directory", "delete", "attributes", "snapshot"
+]
 Purpose: TypeAlias = Literal["file", "edit", "link", "new", "directory", "removal"]
 Occupant: TypeAlias = Literal["replace", "narrow", "refuse"]
 

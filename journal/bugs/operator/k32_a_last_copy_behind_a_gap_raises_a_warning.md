@@ -6,8 +6,9 @@
 
 **Cause.** The disks [look as after a crash](../../late-records.md#acknowledged-writes-behind-a-loss), so only the status listed the gap.
 
-**Fix.** `plait health` and `plait status` warn of it, and name `declare-lost`.
+**Fix.** `plait health` and `plait status` warn of it, and name `declare-lost`. At first `--strict` passed, since a power cut can leave a gap too, and must need no operator.
+But an author's disk has the batch that tells of each acknowledgement. So a gap is harmless if the author itself has batches behind it, and none tells of one. Every other gap now fails `--strict`.
 
-**Cost.** A crash that tears a lane's last batches raises the warning too, until the gap is declared lost. So `--strict` prints it and passes: `a_torn_unacknowledged_write_needs_no_operator` requires that.
+**Cost.** A power cut that leaves batches behind a gap only at the partner raises a false alarm, until the gap is declared lost. If damage takes both the gap and the telling batch from both disks, there is only the warning.
 
-**Test.** `a_last_copy_behind_a_gap_raises_a_warning`, among those of `plait health`.
+**Test.** `a_last_copy_behind_a_gap_raises_an_alarm_though_no_batch_says_that_it_was_sealed` in the simulator, and `a_torn_unacknowledged_write_needs_no_operator`.

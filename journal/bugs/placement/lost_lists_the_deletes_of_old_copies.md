@@ -6,6 +6,9 @@
 
 **Cause.** `Session::lost_with_files` makes its entries from a listing of the present files. That has no deleted path, and nothing that only a snapshot keeps.
 
-**Fix.** Open. Not tried. Before `--force`, run `plait history` and `plait snapshot list` at that site, if it runs.
+**Fix.** The list now goes on with the deletes that no other site is known to have, the files that only a snapshot keeps, and the snapshots. A new query gives each path's last removal, however short history is.
+The same holds for misplaced writes. A dismissal is stored as such, so that its own delete is not listed.
+
+**Cost.** One more pass over the index, and a listing of each snapshot. Every snapshot is listed, since nothing says which have been shipped. Files that 0.12.0 dismissed there are listed once more, as deletes.
 
 **Test.** `tests/faults/placement/lost_lists_the_deletes_of_old_copies.py`.

@@ -6,6 +6,9 @@
 
 **Cause.** If the site left with proof, `adjust` in crates/node/src/zones.rs starts the old copies on an empty disk only after a neighbour that has caught up in them has greeted it. A neighbour that has restarted cannot catch up without a majority. `old_copies` in crates/client/src/lost/misplaced.rs then passes over them, since it takes "one machine has them" for "only one machine ever had them".
 
-**Fix.** Open. Not tried. Copy out what `plait lost` lists as soon as the status says `OLD COPIES`.
+**Fix.** A node that deletes its copies after an orderly departure leaves a note. One with no note may have lost a disk, so it joins the old copies of any neighbour that greets it.
+One with a note joins once a neighbour has caught up, or two machines have greeted it.
+
+**Cost.** A new machine, or one whose site left under 0.12.0, may copy what a single node kept needlessly. Until the empty node has joined, which takes moments, `plait lost` still passes over the copies.
 
 **Test.** `tests/faults/placement/old_copies_outlast_a_restart_with_one_empty_disk.py`.

@@ -42,7 +42,9 @@ else:
     exists = at("arden", "genomes").exists("withdrawn")
     check("the delete", not exists or "withdrawn" in paths, f"the file exists: {exists}, listed: {paths}")
 if not CONTROL:
-    entries = lambda: map(json.loads, cli("brisk", "lost", "genomes", "--json", check=True).stdout.splitlines())
+    entries = lambda: map(
+        json.loads, cli("brisk", "lost", "genomes", "--json", check=True).stdout.splitlines()
+    )
     left = {it["id"]: (it["path"], it["form"]) for it in entries()}
     check("the snapshot", ("freeze", "snapshot") in left.values(), left)
     for id in list(left):
