@@ -149,7 +149,7 @@ def test_files_that_appends_make_stay_within_the_quota(cluster, container, arden
 def test_a_node_tells_a_stranger_nothing_of_addresses(cluster):
     addresses = [cluster.status(site)["nodes"][0]["address"] for site in ("arden", "brisk")]
     with socket.create_connection(addresses[0].rsplit(":", 1), PATIENCE) as stranger:
-        stranger.sendall(b"\xf0" + "\n".join([*addresses, "none"]).encode())
+        stranger.sendall(b"\xf1" + "\n".join([*addresses, "none"]).encode())
         stranger.shutdown(socket.SHUT_WR)
         assert len(set(stranger.makefile("rb").read())) < 2, PROMISE
 

@@ -30,7 +30,7 @@ use crate::upgrade;
 /// How long a connection waits for a node that is starting.
 const STARTING: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
-/// How long after a start the main node has to fetch the revocations, which all of a zone's sites may have missed.
+/// How long after a start the main node has to fetch the revocations, for a zone that has no other site to ask.
 const REVOCATIONS_COME_IN: Duration = Duration::from_secs(3);
 
 /// By their zones and the site's ids there, each with whether the site had left the zone when it started.
@@ -135,7 +135,7 @@ impl Zones {
     pub fn for_session(&self, main: &Shared, hello: &Hello) -> Option<Arc<Shared>> {
         let topology = main.router.topology.borrow().clone();
         let own = |zone| Some((zone, topology.id_in(zone, main.me.site)?));
-        let key = match hello.zone {
+        let key @ (zone, _) = match hello.zone {
             ZoneChoice::Left(Departure { zone, id }) => (zone, id),
             ZoneChoice::Named(zone) => own(zone)?,
             _ => own(topology.zone_of(hello.container.as_str()))?,
@@ -143,7 +143,8 @@ impl Zones {
         let node = self.running.borrow().get(&key)?.0.clone();
         let is_early = !self.have_revocations.load(SeqCst)
             && self.started.get().is_none_or(|at| at.elapsed() < REVOCATIONS_COME_IN);
-        (!is_early && !main.was_away()).then_some(node)
+        let asks_another_site = topology.sites_of(zone).count() > 1 && own(zone) == Some(key);
+        (asks_another_site || !(is_early || main.was_away())).then_some(node)
     }
 
     /// The node for a connection that `from` has opened, if both are who the route says.

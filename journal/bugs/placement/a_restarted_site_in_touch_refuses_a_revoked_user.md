@@ -18,7 +18,10 @@ docs/placement.md excepts only a container's only site that is cut off.
 - `CatchUp::holdup` in crates/core/src/cutter/catch_up.rs finds no other site in the default zone, since small sites are not in it. So it goes by `holdup_alone` at once.
 - `Zones::for_session` in crates/node/src/zones.rs skips the wait for the main node's revocations if the placement has a second site (`asks_another_site`). That site's answer ends the wait even if it has just restarted too.
 
-**Fix.** Every placed container's sessions wait for the main node's revocations. A node whose other sites are all small starts as one that was paused, and so first compares revocations with them.
+**Fix.** A node whose other sites are all small starts as one that was paused, and so first compares revocations with them.
+
+**Open** for `pair`. An attempt dropped `asks_another_site`, so that every placed container waited for the main node's revocations. The case still failed in 2 of 2 runs, so that was undone.
+Perhaps the wait of 3 s ends first, or two restarted sites count as having heard each other. That was not traced.
 
 **Cost.** Such sessions wait up to 3 s after a start or a pause, if another site or node is silent. A site that hears nobody in that time serves under what its disks know, as before.
 

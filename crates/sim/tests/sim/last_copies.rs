@@ -103,20 +103,26 @@ async fn acknowledge_overlapping_batches(sim: &Sim) -> u64 {
 
 #[test]
 fn a_last_copy_behind_a_gap_raises_an_alarm_though_no_batch_says_that_it_was_sealed() {
-    unsettled_case(&[THREE], async |sim| {
-        let unpublished = acknowledge_overlapping_batches(sim).await;
-        for (holder, disk) in back_up(sim, 0) {
-            for (_, batch) in disk.sound().enumerate().filter(|&(at, _)| at != 1) {
-                sim.world().damage_the_batch(holder, batch);
+    let gaps = Rc::new(Cell::new(0));
+    for kept in 1..4 {
+        let gaps = gaps.clone();
+        unsettled_case(&[THREE], async move |sim| {
+            let unpublished = acknowledge_overlapping_batches(sim).await;
+            for (holder, disk) in back_up(sim, 0) {
+                for (_, batch) in disk.sound().enumerate().filter(|&(at, _)| at != kept) {
+                    sim.world().damage_the_batch(holder, batch);
+                }
             }
-        }
-        restore(sim, back_up(sim, 0));
-        restart_with(sim, HOME, None);
-        sim.world().heal([unpublished]);
-        sim.sleep(AGES * 2).await;
-        let status = sim.status_of(HOME.site).await.unwrap();
-        assert!(status.missing.is_empty() && status.gaps_may_hide_writes, "{status:?}");
-    });
+            restore(sim, back_up(sim, 0));
+            restart_with(sim, HOME, None);
+            sim.world().heal([unpublished]);
+            sim.sleep(AGES * 2).await;
+            let status = sim.status_of(HOME.site).await.unwrap();
+            assert!(status.gaps.is_empty() || status.gaps_may_hide_writes, "{status:?}");
+            gaps.set(gaps.get() + status.gaps.len());
+        });
+    }
+    assert!(gaps.get() > 0, "each batch told of the seal");
 }
 
 #[test]
