@@ -103,9 +103,8 @@ async fn acknowledge_overlapping_batches(sim: &Sim) -> u64 {
 
 #[test]
 fn a_last_copy_behind_a_gap_raises_an_alarm_though_no_batch_says_that_it_was_sealed() {
-    let gaps = Rc::new(Cell::new(0));
+    let gaps = &*Box::leak(Box::new(Cell::new(0)));
     for kept in 1..4 {
-        let gaps = gaps.clone();
         unsettled_case(&[THREE], async move |sim| {
             let unpublished = acknowledge_overlapping_batches(sim).await;
             for (holder, disk) in back_up(sim, 0) {
