@@ -30,7 +30,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K28, K134, K146 | Another site's rename or delete misses a change | Open; [designs on paper](bugs/renames/a_renamed_file_has_another_sites_unseen_append.md) for a rename. K134 was not tried |
 | K29 | An earlier `O_TRUNC` erases a slow mount's append | Fixed. With `--no-close-to-open` or silent voters, only narrowed |
 | K30, K31 | Gaps around `declare-lost` and in `plait lost` | K30 is fixed. K31 was not tried |
-| K32 | A last copy behind a gap raises no alarm | `health` warns, but does not fail |
+| K32 | A last copy behind a gap raises no alarm | Fixed, unless damage takes the same batches from both disks |
 | K33, K160 | A write stays hidden if its order with a revocation is unknown | [Shown to have no fix](no-fix.md#hidden-writes) |
 | K33, K159, K161 | A write stays hidden after a change of cutter, or the loss of its cause | Open; a fix is left to try ([how](no-fix.md#hidden-writes)) |
 | K34 | A killed program's unconfirmed bytes vanish | Not tried |
@@ -73,11 +73,12 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K68, K166 | Removed nodes serve a client | Fixed for copies, unless all of a site's former nodes start cut off. Open for snapshots of volumes |
 | K70 | `revoke --key` succeeds too early | Was fixed before 0.12.0: `revoking_a_nodes_key_fails_at_a_site_that_waits` |
 | K75, K168 | Quotas on old disks | Reproduced; argued. That one limit can lift another was not tried |
-| K69, K71 to K74, K167 | Revocations at restored sites, one user's load | Not tried |
+| K69, K71, K72, K74, K167 | Revocations at restored sites, one user's load | Not tried |
+| K73 | Deep deletes delay others' deep puts | Fixed. One large operation is still not paced |
 | K102 | A site stays closed if the others fall silent during `retire` | Open, with no test; argued. They may have stored its retirement, so it must not take writes. `health` fails and names `apply` |
-| K147 to K150, K172 | Names and bytes outside a placement | Not tried |
+| K147 to K150, K172 | Names and bytes outside a placement | No fix was tried. K150 and the audit log of K147 have marked tests |
 | K151 | A cut-off site serves a revoked user | Open; [argued](bugs/placement/a_containers_only_site_refuses_a_revoked_user_after_a_restart.md#a-second-look-at-the-proof) |
-| K152 | Anyone can dismiss or read another's lost writes | The client now refuses the dismissal. Nodes do not check it, and reading is unchanged |
+| K152 | Anyone can dismiss or read another's lost writes | Nodes refuse the dismissal. Reading is unchanged |
 | K153 to K155, K169, K174, K175 | Needless errors, and bytes that stay | Not tried |
 
 ## Found since by reading, with no test
