@@ -30,7 +30,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K28, K134, K146 | Another site's rename or delete misses a change | Open; [designs on paper](bugs/renames/a_renamed_file_has_another_sites_unseen_append.md) for a rename. K134 was not tried |
 | K29 | An earlier `O_TRUNC` erases a slow mount's append | Fixed. With `--no-close-to-open` or silent voters, only narrowed |
 | K30, K31 | Gaps around `declare-lost` and in `plait lost` | K30 is fixed. K31 was not tried |
-| K32 | A last copy behind a gap raises no alarm | Fixed, unless damage takes the same batches from both disks |
+| K32 | A last copy behind a gap raises no alarm | `health` warns, but does not fail. [Not reproduced](bugs/operator/k32_a_last_copy_behind_a_gap_raises_a_warning.md) |
 | K33, K160 | A write stays hidden if its order with a revocation is unknown | [Shown to have no fix](no-fix.md#hidden-writes) |
 | K33, K159, K161 | A write stays hidden after a change of cutter, or the loss of its cause | Open; a fix is left to try ([how](no-fix.md#hidden-writes)) |
 | K34 | A killed program's unconfirmed bytes vanish | Not tried |

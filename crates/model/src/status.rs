@@ -61,8 +61,6 @@ pub struct Status {
     /// Ranges that no live node holds, before batches that no cut needs and that were made while those ranges were
     /// unsealed. A crash leaves those among writes that were never acknowledged.
     pub gaps: Vec<Missing>,
-    /// One of those is not on its author's own disk, which would tell of any acknowledgement. So a lost disk may have left it.
-    pub gaps_may_hide_writes: bool,
     /// The lanes that have ended, and of which more is known to have been written.
     pub ended: Vec<Ended>,
     /// Bytes that this site's records name, and that it has sought at every holder in vain.

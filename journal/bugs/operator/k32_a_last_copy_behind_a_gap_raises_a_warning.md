@@ -6,9 +6,12 @@
 
 **Cause.** The disks [look as after a crash](../../late-records.md#acknowledged-writes-behind-a-loss), so only the status listed the gap.
 
-**Fix.** `plait health` and `plait status` warn of it, and name `declare-lost`. At first `--strict` passed, since a power cut can leave a gap too, and must need no operator.
-But an author's disk has the batch that tells of each acknowledgement. So a gap is harmless if the author itself has batches behind it, and none tells of one. Every other gap now fails `--strict`.
+**Fix.** `plait health` and `plait status` warn of it, and name `declare-lost`.
 
-**Cost.** A power cut that leaves batches behind a gap only at the partner raises a false alarm, until the gap is declared lost. If damage takes both the gap and the telling batch from both disks, there is only the warning.
+**Cost.** A crash that tears a lane's last batches raises the warning too, until the gap is declared lost. So `--strict` prints it and passes: `a_torn_unacknowledged_write_needs_no_operator` requires that.
 
-**Test.** `a_last_copy_behind_a_gap_raises_an_alarm_though_no_batch_says_that_it_was_sealed` in the simulator, and `a_torn_unacknowledged_write_needs_no_operator`.
+**An attempt.** An author's disk has the batch that tells of each acknowledgement. So `--strict` was made to fail at every gap behind which the author itself has no batches.
+That was left out, since no test failed without it. The simulator acknowledged overlapping batches, emptied the author's disk, and left one later batch at the partner.
+No choice of that batch put the range under `gaps`: with the first it was listed as missing, which fails `--strict` already. It may take several full batches at once.
+
+**Test.** `a_last_copy_behind_a_gap_raises_a_warning`, among those of `plait health`.

@@ -48,12 +48,7 @@ def stop_in_a_large_sync():
                     else:  # The sync may have ended.
                         os.kill(pid_of(node), signal.SIGCONT)
         time.sleep(0.05)
-    # Each must have batches beyond the page that goes missing.
-    if len(unsynced) == 2 and all(
-        seen[node][1][path] > synced + (2 << 20)
-        for node, (path, _) in unsynced.items()
-        for _, synced in unsynced.values()
-    ):
+    if len(unsynced) == 2:
         writer.kill()
         return unsynced
     for node in nodes:

@@ -146,7 +146,6 @@ pub fn describe(
     let late: LaneRanges = late.flat_map(|(_, lacks)| lacks.iter()).collect();
     missing.extend(listed(copy_map::gone(cx, roster).without(&late).iter()));
     let strays = held_beyond(roster, &written).into_iter().filter(|it| it.1.author().site == cx.me().site);
-    let torn = Vec::from_iter(strays.clone().filter(|it| it.0 == it.1.author()).map(|it| it.1.to_string()));
     let before_strays =
         strays.map(|(_, lane, end)| (lane, due.get(&lane).map_or(0, |&due| due.min(end))..end));
     let gaps = absent(cx, sites, &written, before_strays.collect());
@@ -194,7 +193,6 @@ pub fn describe(
             )
             .sum(),
         missing: if has_looked { missing } else { Vec::new() },
-        gaps_may_hide_writes: has_looked && gaps.iter().any(|gap| !torn.contains(&gap.lane)),
         gaps: if has_looked { gaps } else { Vec::new() },
         gone_bytes,
         declared_bytes,

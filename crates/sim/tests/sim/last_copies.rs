@@ -78,57 +78,28 @@ fn and_if_one_copy_of_what_follows_says_that_it_was_sealed() {
     });
 }
 
-/// Acknowledges writes in batches that were under way together, and publishes none until the fault that it gives is healed.
-async fn acknowledge_overlapping_batches(sim: &Sim) -> u64 {
-    let (first, others) =
-        (open(sim, HOME).await, futures::future::join_all((0..6).map(|_| open(sim, HOME))).await);
-    let unpublished =
-        sim.world().lose(|_, _, it| !matches!(it, Message::Copy { .. } | Message::Copied { .. }));
-    // The second batch is full, so it is made before the first is sealed.
-    let unsealed = sim.world().lose(|_, _, it| matches!(it, Message::Copied { .. }));
-    let gap = first.start("gap", Effect::Put("rots".into())).await.unwrap();
-    sim.sleep(ms(30)).await;
-    let mut behind = Vec::new();
-    for (file, client) in (0..).zip(&others) {
-        let put = Effect::Put(noise(file, 200_000).into());
-        behind.push(client.start(&format!("behind{file}"), put).await.unwrap());
-    }
-    sim.sleep(ms(200)).await;
-    sim.world().heal([unsealed]);
-    gap.acknowledged().await.unwrap();
-    behind.remove(0).acknowledged().await.unwrap();
-    others.iter().chain([&first]).for_each(Client::kill);
-    unpublished
-}
-
-#[test]
-fn a_last_copy_behind_a_gap_raises_an_alarm_though_no_batch_says_that_it_was_sealed() {
-    let gaps = &*Box::leak(Box::new(Cell::new(0)));
-    for kept in 1..4 {
-        unsettled_case(&[THREE], async move |sim| {
-            let unpublished = acknowledge_overlapping_batches(sim).await;
-            for (holder, disk) in back_up(sim, 0) {
-                for (_, batch) in disk.sound().enumerate().filter(|&(at, _)| at != kept) {
-                    sim.world().damage_the_batch(holder, batch);
-                }
-            }
-            restore(sim, back_up(sim, 0));
-            restart_with(sim, HOME, None);
-            sim.world().heal([unpublished]);
-            sim.sleep(AGES * 2).await;
-            let status = sim.status_of(HOME.site).await.unwrap();
-            assert!(status.gaps.is_empty() || status.gaps_may_hide_writes, "{status:?}");
-            gaps.set(gaps.get() + status.gaps.len());
-        });
-    }
-    assert!(gaps.get() > 0, "each batch told of the seal");
-}
-
 #[test]
 fn a_gap_among_a_lanes_last_batches_raises_an_alarm() {
     unsettled_case(&[THREE], async |sim| {
-        let unpublished = acknowledge_overlapping_batches(sim).await;
+        let (first, others) =
+            (open(sim, HOME).await, futures::future::join_all((0..6).map(|_| open(sim, HOME))).await);
+        let unpublished =
+            sim.world().lose(|_, _, it| !matches!(it, Message::Copy { .. } | Message::Copied { .. }));
+        // The second batch is full, so it is made before the first is sealed.
+        let unsealed = sim.world().lose(|_, _, it| matches!(it, Message::Copied { .. }));
+        let gap = first.start("gap", Effect::Put("rots".into())).await.unwrap();
+        sim.sleep(ms(30)).await;
         let rotten = sim.world().back_up(HOME).sound().next().unwrap();
+        let mut behind = Vec::new();
+        for (file, client) in (0..).zip(&others) {
+            let put = Effect::Put(noise(file, 200_000).into());
+            behind.push(client.start(&format!("behind{file}"), put).await.unwrap());
+        }
+        sim.sleep(ms(200)).await;
+        sim.world().heal([unsealed]);
+        gap.acknowledged().await.unwrap();
+        behind.remove(0).acknowledged().await.unwrap();
+        others.iter().chain([&first]).for_each(Client::kill);
         for (holder, _) in back_up(sim, 0).into_iter().filter(|(_, disk)| disk.sound().next().is_some()) {
             sim.world().damage_the_batch(holder, rotten);
         }

@@ -22,9 +22,8 @@ const REFUSES_IN: Duration = Duration::from_secs(2);
 const START: &str =
     "Start each node that is down. If one is gone for good, run `plait admin remove DIR NODE`.";
 const DECLARE: &str = "Bring back a node or a disk that has the data. If none is left, run `plait admin declare-lost DIR LANE`.";
+/// A power cut can leave such a gap and must need no operator, so this fails no check.
 const GAP: &str = "writes that may be acknowledged lie behind a gap in their lane";
-/// A power cut must need no operator, so this fails no check.
-const TORN: &str = "a crash has left a gap among unacknowledged writes";
 const REACH: &str =
     "Check the link and that site's nodes. If it is gone for good, run `plait admin retire DIR SITE`.";
 const WAIT: &str = "Wait: the site mends this by itself.";
@@ -176,7 +175,7 @@ impl Health {
             }
         }
         if self.strict {
-            findings.failures.extend(findings.warnings.extract_if(.., |it| it != TORN));
+            findings.failures.extend(findings.warnings.extract_if(.., |it| it != GAP));
         }
         Ok(findings)
     }
@@ -268,7 +267,7 @@ fn warnings(status: &Status, topology: &Topology, without: &[String]) -> Vec<Pro
         ((short > 0).then(|| format!("{} short of copies", ByteSize(short))), WAIT),
         ((!status.index_complete).then(|| "the index is short of replicas".into()), WAIT),
         ((!status.missing.is_empty()).then(|| "no node in reach holds some of the data".into()), DECLARE),
-        (status.gaps.first().map(|_| if status.gaps_may_hide_writes { GAP } else { TORN }.into()), DECLARE),
+        ((!status.gaps.is_empty()).then(|| GAP.into()), DECLARE),
         ((gone > 0).then(|| format!("{} of files are on no disk", ByteSize(gone))), DECLARE),
     ];
     warnings.into_iter().filter_map(|(what, remedy)| Some(Problem::new(what?, remedy))).collect()
@@ -338,7 +337,7 @@ mod tests {
     #[test]
     fn a_last_copy_behind_a_gap_raises_a_warning() {
         let gap = plait_model::status::Missing { lane: "lane".into(), from: 0, to: 9, unpublished: false };
-        let status = Status { gaps: vec![gap], gaps_may_hide_writes: true, ..healthy(3) };
+        let status = Status { gaps: vec![gap], ..healthy(3) };
         let said = texts(warnings(&status, &on_machines(["a", "b", "c"]), &[]));
         assert!(said.iter().any(|it| it.contains("behind a gap")), "{said:?}");
     }
