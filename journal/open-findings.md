@@ -53,6 +53,19 @@ Each range was new when it ran. [Earlier runs](simulation.md#runs-up-to-0120) ha
 | Shortly before `cdeb8964` | 800 from 22,000,000 | 2, since fixed |
 | `ff6077c6` | 1,200 from 31,000,000 | 1, [since fixed](bugs/seeds/a_write_that_only_a_lost_sites_unshipped_put_would_void_is_freed.md) |
 | `ff6077c6` | 1,200 from 2,031,000,000, which harm no disk | 0 |
+| `149a178b` | 8,600 from 40,000,000, and 8,200 from 2,040,000,000 | 16 and 4 |
+| Shortly before `a5b74467` | The next 4,500 and 4,900 | 3 and 0 |
+| `dad12fe1` | 3,200 from 40,020,000, and 3,200 from 2,040,020,000 | 1 and 0 |
+
+Of the 20 at `149a178b`, one was [the oracle's](bugs/seeds/a_discarded_first_attempt_counted_as_a_copy.md). In 18 a site gave no views. Twelve of those pass on that commit once [an empty site is asked again](bugs/seeds/an_empty_site_waited_beside_one_that_served.md),
+and the operator retires a site that a new cluster never met. The other six, such as 2040007019 and 40005797, were not replayed with the final fix. These are open, and have no scripted test:
+
+| Seed | What fails |
+| --- | --- |
+| 2040002519 at `149a178b` | A site loses power with a rename on one disk, and is vouched for without that node. The session repeats the rename, and the first attempt shows when the node returns. It is [a late write after two faults](stale-writes.md#what-is-left). |
+| 40009383, shortly before `a5b74467` | A cache under a lease lacks a recalled append. No view has it either, since its log waits for a write that is on no disk. The oracle does not excuse that. |
+| 40009677, likewise | A site stays 8 bytes short of copies after restores and a site's loss. Not traced. |
+| 40012543, likewise; 40022649 at `dad12fe1` | An early session is ended after a retirement, though the oracle finds all that it saw at a site that is left. Not traced. |
 
 Three older failures have fixes with tests of their own, but were not replayed with them, since the traces have moved.
 

@@ -13,4 +13,4 @@ The queue now expires first.
 
 **Cost.** Counted from the code. Such a copy is confirmed one round trip later, or counts 3 s later if its author is silent. It is then kept.
 
-**Test.** `a_delete_that_a_hung_partner_was_syncing_spares_what_was_flushed_since` and `a_delete_that_a_hung_partner_had_queued_spares_what_was_flushed_since` in the simulator.
+**Test.** `a_delete_that_a_hung_partner_was_syncing_spares_what_was_flushed_since` and `a_delete_that_a_hung_partner_had_queued_spares_what_was_flushed_since` in the simulator. Only the first was seen to fail without the fix.
