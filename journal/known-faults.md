@@ -9,7 +9,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | --- | --- | --- |
 | K1, K4 | Simulated flushes were lost, and a copy was freed too early | Errors of the oracle |
 | K2, K3, K5 | Simulated writes neither show nor are listed | Some fixed, some the oracle's; [the rest is open](open-findings.md) |
-| K6, K156 | An unacknowledged delete voids flushed appends | Mostly fixed; [a hang within one sync, and some pairs of faults, are left](stale-writes.md#what-is-left) |
+| K6, K156 | An unacknowledged delete voids flushed appends | Mostly fixed; [a lost confirmation at a site of two, and some pairs of faults, are left](stale-writes.md#what-is-left) |
 | K7, K132 | SQLite at two sites | Open; a fix is left to try ([how](no-fix.md#sqlite-at-two-sites)) |
 | K8 | LMDB or WAL in two mounts | Fixed within a site, by a refusal |
 | K9 | An unseen `RWF_APPEND` | Open; a fix is left to try ([how](no-fix.md#an-unseen-rwf_append)) |
@@ -20,7 +20,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K18 | A restored rename makes a late file without bytes | Not tried |
 | K19, K163 | `vouch` lets an old disk destroy a flushed file | Fixed, except for a false vouch for snapshots of volumes, at a full site or beside absent nodes |
 | K20, K158 | A lost site's rename is dropped | Fixed; [two narrow gaps](bugs/operator/a_lost_sites_acknowledged_rename_is_not_dropped.md) are left, by reading |
-| K21, K61, K62 | A rolled-back disk beside a dead node hides a write | Open; a fix is left to try ([how](no-fix.md#a-flush-beside-a-rolled-back-node)) |
+| K21, K61, K62 | A rolled-back disk beside a dead node hides a write | K62 is fixed for known copies. The rest is open; a fix is left to try ([how](no-fix.md#a-flush-beside-a-rolled-back-node)) |
 | K22, K35, K36, K65, K164 | Data of 0.9.0 or earlier reads differently, or stays listed as missing | Not tried |
 | K23 | A failed large file's copy has zeros | Fixed, as far as `TMPDIR` has room |
 | K24, K170 | A plain put replaces a link | Open; argued |
@@ -85,9 +85,6 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 
 - A follower that is busy skips a file which was rewritten or deleted between two of its looks.
 - Behind `/dev/fd/N`, a mount's `SEEK_END` can give the end from before another mount's truncation.
-- A site that got a misplaced batch whole gives its entries back stripped, and not marked as emptied.
-- A waiting site does not ask an empty one again once that has been vouched for.
-- An interrupted `declare-lost` cannot be made to salvage again.
 - The console shows a stopped site as healthy for about 10 s.
 
 ## Seen once, and not traced
