@@ -207,6 +207,33 @@ def test_a_link_catches_up_with_a_writer_that_could_not_know_of_it(
 
 
 @pytest.mark.parametrize(
+    "link, calls, left",
+    [
+        ("b", ["unlink d/a"], ["b"]),
+        ("b", ["rename new d/a"], ["b"]),
+        ("b", ["rename d/a c"], ["b", "c"]),
+        ("b", ["rename d e", "rename b c"], ["c", "e/a"]),
+        ("d/b", ["rename d e"], ["e/a", "e/b"]),
+    ],
+)
+def test_a_write_reaches_an_unknown_link_though_the_writers_only_name_goes(mount, arden, link, calls, left):
+    mine, other = mount(), mount()
+    for number in range(5):
+        (folder := other / str(number)).joinpath("d").mkdir(parents=True)
+        (folder / "new").touch()
+        (folder / "d/a").write_text("old")
+        with opened(mine / f"{number}/d/a", os.O_WRONLY | os.O_APPEND) as file:
+            os.link(folder / "d/a", folder / link)
+            os.write(file, b" new")
+            os.getxattr(other, f"user.plait.after.{os.getxattr(mine, 'user.plait.token').decode()}")
+            for verb, *names in map(str.split, calls):
+                getattr(os, verb)(*(folder / name for name in names))
+        names = [f"{number}/{name}" for name in left]
+        assert {(top / name).read_bytes() for top in (mine, other) for name in names} == {b"old new"}, calls
+        assert set(stored(arden, [mine, other], names)) == {b"old new"}, calls
+
+
+@pytest.mark.parametrize(
     "calls",
     [["rename a c", "rename b d"], ["link a c", "link a d"], ["link a c", "rename a d"]],
     ids=" and ".join,

@@ -19,10 +19,6 @@ from seeded import SEEDS, mounts_of_one_site
 NAMES = ["a", "b", "c", "d/a", "d/b", "e/a", "e/b"]
 
 
-class NamesPartedError(Exception):
-    pass
-
-
 class Program:
     """Each method is one call."""
 
@@ -177,8 +173,6 @@ def play(rng, pool, tops, local):
             # An unlock cannot report a refused write, so the `close` does.
             if not orders and "ESTALE" in [it.call("close") for it in programs]:
                 return turn
-            if not orders and has_missed_a_renamed_name(local, longer, steps, state):
-                raise NamesPartedError(f"{steps} gave {state}")
             assert orders, f"no order of {steps} after {longer[0][: -len(steps)]} gives {state}"
     assert [state_of(top) for top in tops] == [state] * len(tops)
     return turn + 1
@@ -207,17 +201,6 @@ def distinct(local, orders, state):
     return list({links: order for order, found, links in replays if found == state}.values())
 
 
-def has_missed_a_renamed_name(local, orders, steps, state):
-    """Whether the only fault is that an append beside two renames has missed some names of its file."""
-    calls = sorted((call for _, call, outcome in steps if outcome is None), key=itemgetter(0))
-    if [call[0] for call in calls] != ["append", "rename", "rename"]:
-        return False
-    data, contents = calls[0][1], [content for content, *_ in state.values()]
-    whole = {name: (it + data * (it + data in contents), *rest) for name, (it, *rest) in state.items()}
-    return bool(distinct(local, orders, whole))
-
-
-@pytest.mark.xfail(raises=NamesPartedError, reason="a known issue, in a race")
 @pytest.mark.parametrize("seed", SEEDS)
 def test_calls_at_once_have_the_result_of_some_order(new_cluster, tmp_path, seed):
     """With an odd seed, two of the three programs share a mount."""

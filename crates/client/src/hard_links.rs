@@ -6,6 +6,8 @@
 //! Whoever changes a linked file or its list by what it has read, first claims its own name and then the file's *links*.
 //! That claim goes by the file's identity, so all names have the same. Its holder waits for no other.
 
+mod departures;
+
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 

@@ -98,6 +98,10 @@ impl Unconfirmed {
         self.is_amended
     }
 
+    pub fn is_filled_late(&self) -> bool {
+        self.is_filled_late
+    }
+
     pub fn last_write(&self) -> Option<(Path, OrderKey, OrderKey)> {
         self.last_write.clone()
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use plait_model::access::Shown;
+use plait_model::history::AsOf;
 
 use super::{Event, Link, Outcome, Session};
 use crate::wire::client::{At, Basis, Call, CallId, GUESS_AFTER, Read, Request, Response, Value};
@@ -72,28 +73,31 @@ impl<W> Session<W> {
         if self.ended.is_some() {
             return self.call(now, call, deadline, waiter);
         }
-        self.send_call(now, (call, true), deadline, Some(waiter));
+        self.send_call(now, (call, Basis { whole: true, ..self.past.basis() }), deadline, Some(waiter));
+        self.next_id
+    }
+
+    /// Makes one read of the latest view without what is after `as_of`.
+    pub fn read_as_of(&mut self, now: Now, read: Read, as_of: AsOf, deadline: Now, waiter: W) -> CallId {
+        let call = Call::Read { at: At::Latest, read };
+        if self.ended.is_some() {
+            return self.call(now, call, deadline, waiter);
+        }
+        let basis = Basis { whole: false, as_of: Some(as_of), ..self.past.basis() };
+        self.send_call(now, (call, basis), deadline, Some(waiter));
         self.next_id
     }
 
     pub(super) fn start_call(&mut self, now: Now, call: Call, deadline: Now, waiter: Option<W>) {
-        self.send_call(now, (call, waiter.is_none()), deadline, waiter);
+        self.send_call(now, (call, Basis { whole: waiter.is_none(), ..self.past.basis() }), deadline, waiter);
     }
 
-    fn send_call(&mut self, now: Now, (call, whole): (Call, bool), deadline: Now, waiter: Option<W>) {
+    fn send_call(&mut self, now: Now, (call, basis): (Call, Basis), deadline: Now, waiter: Option<W>) {
         self.begin_waiting(now);
         self.next_id += 1;
-        let (id, basis, mut call) = (self.next_id, self.past.basis(), self.past.adapt(call));
+        let (id, mut call) = (self.next_id, self.past.adapt(call));
         let quiet_until = wait_of(&mut call).map_or(now, |wait| now.saturating_add(*wait));
-        let calling = Calling {
-            basis: Basis { whole, ..basis },
-            call,
-            since: now,
-            deadline,
-            quiet_until,
-            waiter,
-            excuse: None,
-        };
+        let calling = Calling { basis, call, since: now, deadline, quiet_until, waiter, excuse: None };
         if self.link == Link::Up {
             self.requests.push_back(calling.request(id));
         }

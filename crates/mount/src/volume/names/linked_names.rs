@@ -124,10 +124,17 @@ impl Volume {
     /// Finds all the names of a linked file, and catches up those that lack writes. Nothing for any other file.
     async fn level_linked_names(&self, ino: u64, links: Option<&Claim>) -> Result<Vec<Stat>> {
         let (mut names, mut asked) = (Vec::<Stat>::new(), Vec::new());
-        for _ in 0..ATTEMPTS {
+        let (mut attempts, mut tried) = (0, None);
+        loop {
             let node = self.node_or_last(ino).await?;
             if node.links == 0 || (node.links == 1 && node.stat.ties.names().is_empty()) {
                 return Ok(Vec::new());
+            }
+            // Those from a name that has gone since do not count.
+            let is_same_name = tried.replace(node.stat.path.clone()).is_some_and(|it| it == node.stat.path);
+            attempts = if is_same_name { attempts + 1 } else { 0 };
+            if attempts == ATTEMPTS {
+                break;
             }
             asked.extend(self.linked_names_of(ino)?);
             if self.try_to_level(&node.stat, &mut asked, &mut names, links).await? {
@@ -188,6 +195,8 @@ impl Volume {
                 let view = self.session.view().await?;
                 let now = view.hard_links(&own.path, asked).await?;
                 if !now.first().is_some_and(|now| is_still_linked(own, now)) {
+                    self.state.lock().cache.doubt(&own.path);
+                    names.clear();
                     return Ok(Vec::new());
                 }
                 *names = now;

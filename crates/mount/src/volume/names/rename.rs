@@ -68,6 +68,7 @@ impl Volume {
                 if renamed.is_ok() {
                     state.cache.moved(&from, &to);
                 }
+                rename.caught_up().iter().for_each(|name| state.cache.doubt(name));
                 if is_dir || renamed.is_err() {
                     state.cache.clear(self.writes.progress().acknowledged);
                 }

@@ -76,18 +76,29 @@ impl Volume {
         Ok(())
     }
 
-    /// Whether no write of bytes to the file is void, and a rename took its last change or its bytes had been handed
-    /// over. One that was given no bytes, as a lock file, loses nothing unless it lives on under another name.
+    /// Whether no write of bytes to the file is void, and all that is left of it has its last change, or its bytes had been
+    /// handed over. One that was given no bytes, as a lock file, loses nothing unless it lives on under another name.
     async fn has_ended_whole(&self, ino: u64) -> Result<bool> {
-        let (last_write, may_end) = {
+        let (last_write, may_end, is_confirmed, is_filled_late) = {
             let inodes = &mut self.state.lock().inodes;
-            let inode = inodes.get(ino)?;
-            (inode.writes.last_write(), inode.writes.is_handed_over() && !inode.has_had_linked_names)
+            let Inode { writes, has_had_linked_names, .. } = &*inodes.get(ino)?;
+            let may_end = writes.is_handed_over() && !has_had_linked_names;
+            (writes.last_write(), may_end, writes.written() <= writes.handed_over(), writes.is_filled_late())
         };
         let Some((path, born, key)) = last_write else { return Ok(false) };
-        let fate = self.session.fate(&path, born, Some(key)).await.map_err(errno)?;
-        Ok((fate == Fate::Carried || (fate == Fate::Stays && may_end))
-            && !self.has_void_fill(ino, None).await?)
+        // Nothing if it had no other name.
+        let have_other_names_all = async || {
+            let names = self.session.last_names(&path, born, key).await.map_err(errno)?;
+            Result::Ok(
+                (names.len() > 1).then(|| names.iter().all(|name| name.history() == names[0].history())),
+            )
+        };
+        let is_whole = match self.session.fate(&path, born, Some(key)).await.map_err(errno)? {
+            Fate::Carried => is_confirmed || have_other_names_all().await? != Some(false),
+            Fate::Stays => may_end || (!is_filled_late && have_other_names_all().await? == Some(true)),
+            Fate::Renamed | Fate::Deleted => false,
+        };
+        Ok(is_whole && !self.has_void_fill(ino, None).await?)
     }
 
     /// Whether a write of bytes after `since` is void. What became of the file after that write makes no difference.
