@@ -58,7 +58,7 @@ pub use direct::Direct;
 pub use follow::{Follow, Followed};
 pub use hard_links::{are_all_names, are_level};
 pub use history::{Changed, Conflict, Moment};
-pub use locks::{Claim, Hold};
+pub use locks::{Claim, Hold, Marks};
 pub use lost::{LostCopy, LostWrite, LostWrites, MissingBytes};
 pub use place::{Purpose, Wanted};
 pub use plait_model::access::{Quota, SessionKey, Usage};

@@ -37,7 +37,20 @@ fn are_covered(cuts: &[CutName], marks: &[CutName]) -> bool {
     cuts.iter().all(|cut| marks.iter().any(|at| at.term == cut.term && at.round >= cut.round))
 }
 
+/// How far a session had seen. Every read that begins afterwards has at least that.
+pub struct Marks(Vec<CutName>);
+
+impl Marks {
+    pub fn cover(&self, cuts: &[CutName]) -> bool {
+        are_covered(cuts, &self.0)
+    }
+}
+
 impl Session {
+    pub fn marks(&self) -> Marks {
+        Marks(self.port().inspect(Machine::marks))
+    }
+
     fn deadline(&self) -> Now {
         self.port().now().saturating_add(self.1.timeout)
     }
@@ -145,10 +158,10 @@ impl Session {
         async move { port::outcome(awaited.await).inspect(|_| drop(session)) }
     }
 
-    /// Waits until no other session may be moving `name`, and makes later views have the moves so far. True if a read
-    /// that began with this call may lack one. If it `announces`, each voter first takes that in.
-    pub(crate) async fn outwait_moves(&self, name: &Path, mut announces: bool) -> Result<bool> {
-        let (key, marks) = (LockKey::new(LockKind::Name, name), self.port().inspect(Machine::marks));
+    /// Waits until no other session may be moving `name`, and makes later views have the moves so far. Gives the cuts
+    /// that have those. If it `announces`, each voter first takes that in.
+    pub(crate) async fn outwait_moves(&self, name: &Path, mut announces: bool) -> Result<Vec<CutName>> {
+        let key = LockKey::new(LockKind::Name, name);
         let (deadline, mut attempts) = (self.deadline(), 0);
         loop {
             let response = if !announces {
@@ -162,7 +175,7 @@ impl Session {
             // Only that ends a claim whose holder is silent.
             announces |= result == LockResult::Again;
             if let LockResult::Yes { enough } = result {
-                return Ok(!are_covered(&enough, &marks));
+                return Ok(enough);
             } else if self.port().now() >= deadline {
                 return Err(Error::Unavailable(format!("another session is still moving {name:?}")));
             }
@@ -193,7 +206,7 @@ impl Session {
     }
 
     fn ask_announced(&self, path: &Path, tellers: Tellers) -> impl Future<Output = Result<bool>> + use<> {
-        let (session, marks) = (self.clone(), self.port().inspect(Machine::marks));
+        let (session, marks) = (self.clone(), self.marks());
         let key = LockKey::new(LockKind::Name, path);
         async move {
             let look = || async {
@@ -202,7 +215,7 @@ impl Session {
                 else {
                     return Ok(None);
                 };
-                Ok(Some(!are_covered(&enough, &marks)))
+                Ok(Some(!marks.cover(&enough)))
             };
             session.persist(look).await
         }

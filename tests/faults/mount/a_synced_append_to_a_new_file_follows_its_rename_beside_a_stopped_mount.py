@@ -1,4 +1,3 @@
-# xfail sometimes
 """An append whose `fsync` succeeded is at the file's new name, also while a third mount that has read its directory stands still.
 
 One mount creates a log and appends to it, and another renames it at that moment. In the control, no mount is stopped.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::try_join_all;
-use plait_model::{Path, path};
+use plait_model::{CutName, Path, path};
 
 use crate::{Result, Session};
 
@@ -26,21 +26,21 @@ pub(super) async fn if_prompt<T>(call: impl Future<Output = Result<T>>) -> Optio
 }
 
 impl Session {
-    async fn outwait_moves_above(&self, path: &Path) -> Result<bool> {
+    async fn outwait_moves_above(&self, path: &Path) -> Result<Vec<CutName>> {
         let above: Vec<_> = path::ancestors(path.as_bytes()).filter_map(|dir| Path::file(dir).ok()).collect();
         let waits: Vec<_> = above.iter().map(|dir| self.outwait_moves(dir, false)).collect();
-        Ok(try_join_all(waits).await?.contains(&true))
+        Ok(try_join_all(waits).await?.concat())
     }
 
     /// For a writer of `path`: tells renamers of its writes, and makes later views have the renames that missed them.
-    /// True if a read that began with this call may lack one of those.
-    pub async fn meet_renames(&self, path: &Path) -> Result<bool> {
+    /// Gives the cuts that have those.
+    pub async fn meet_renames(&self, path: &Path) -> Result<Vec<CutName>> {
         // A directory's renamer finds all that was acknowledged before it had its claim.
         let above = async {
             self.port().drain(self.1.timeout).await?;
             self.outwait_moves_above(path).await
         };
-        futures::try_join!(self.outwait_moves(path, true), above).map(|(own, above)| own || above)
+        futures::try_join!(self.outwait_moves(path, true), above).map(|(own, above)| [own, above].concat())
     }
 
     /// Likewise, with early sessions' renames, but it does without a voter group that is slow.

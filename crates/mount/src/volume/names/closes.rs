@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use fuser::Errno;
 use plait_client::{Path, Recalled, Stat};
+use plait_model::CutName;
 use plait_model::path::{ancestors, hash};
 
 use crate::cache::parent_of;
@@ -182,9 +183,9 @@ impl Volume {
         Ok(())
     }
 
-    /// Announces the writes so far, and waits for the renames at or above `path` that may have missed them. True if
-    /// answers that were fetched meanwhile may lack one.
-    pub(in crate::volume) async fn meet_renames_at(&self, path: &Path) -> Result<bool> {
+    /// Announces the writes so far, and waits for the renames at or above `path` that may have missed them. Gives
+    /// the cuts that have those.
+    pub(in crate::volume) async fn meet_renames_at(&self, path: &Path) -> Result<Vec<CutName>> {
         let (session, name) = (self.session.clone(), path.clone());
         let meeting = self.ask_voter_group(|| async move { session.meet_renames(&name).await });
         Ok(futures::try_join!(meeting, self.recall_queued(path))?.0)

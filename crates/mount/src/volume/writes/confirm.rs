@@ -122,6 +122,8 @@ impl Volume {
         written: u64,
         look: impl Future<Output = Result<T>>,
     ) -> Result<bool> {
+        // The look may end long before the meeting begins, so only what was seen before both vouches for it.
+        let seen = self.session.marks();
         let meeting = async {
             self.stamped(written).await;
             self.settle_claim(ino).await;
@@ -131,8 +133,8 @@ impl Volume {
                 return self.announce_file(ino).await.map(|()| Vec::new());
             };
             let meetings: Vec<_> = names.iter().map(|(path, _)| self.meet_renames_at(path)).collect();
-            let (are_behind, ()) = futures::try_join!(try_join_all(meetings), self.announce_new(ino))?;
-            Ok(names.into_iter().zip(are_behind).collect())
+            let (renames, ()) = futures::try_join!(try_join_all(meetings), self.announce_new(ino))?;
+            Ok(names.into_iter().zip(renames.iter().map(|cuts| !seen.cover(cuts))).collect())
         };
         // This look is nearly always late enough.
         let looking = async {
