@@ -258,6 +258,26 @@ def test_names_that_two_mounts_change_at_once_stay_one_file(mount, arden, calls)
         assert set(stored(arden, tops, [f"{number}/{name}" for name in os.listdir(one)])) == {b"new"}
 
 
+def test_one_of_two_renames_of_a_linked_name_succeeds(mount):
+    def rename(folder, delay):
+        time.sleep(delay)
+        try:
+            os.rename(folder / "b", folder / "a")
+        except FileNotFoundError:
+            return False
+        return True
+
+    tops = [mount(), mount()]
+    with ThreadPoolExecutor() as pool:
+        for number in range(100):
+            one, two = folders = [top / str(number) for top in tops]
+            one.mkdir()
+            (one / "b").touch()
+            os.link(one / "b", one / "c")
+            assert (two / "c").samefile(two / "b")
+            assert sum(pool.map(rename, folders, [0, number % 25 / 3000])) == 1
+
+
 def test_rewrites_by_several_mounts_at_once_leave_one_version(cluster, container, arden, tmp_path):
     def rewrite(file, data):
         with contextlib.suppress(OSError), open(file, "wb", buffering=0) as out:

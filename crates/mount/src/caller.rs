@@ -83,6 +83,14 @@ impl Syscalls {
         })
     }
 
+    pub fn renames(&self, thread: u32) -> bool {
+        self.of(thread).is_some_and(|(number, _)| match number {
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_rename => true,
+            number => number == libc::SYS_renameat || number == libc::SYS_renameat2,
+        })
+    }
+
     /// Whether it is seen to be in `close` itself.
     pub fn closes(&self, thread: u32) -> bool {
         self.of(thread).is_some_and(|(number, _)| number == libc::SYS_close)

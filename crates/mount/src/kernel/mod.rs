@@ -23,7 +23,7 @@ use crate::interrupts::Interrupts;
 use crate::lease::Lease;
 use crate::replies::Attributes;
 use crate::retries::Retries;
-use crate::volume::{OpenDir, OpenFile, Volume};
+use crate::volume::{OpenDir, OpenFile, Sources, Volume};
 
 /// How many write-backs of pages the kernel sends at a time.
 const IN_BACKGROUND: u16 = 64;
@@ -34,6 +34,7 @@ pub struct Kernel {
     interrupts: Arc<Interrupts>,
     lease: Arc<Lease>,
     retries: Arc<Retries>,
+    sources: Arc<Sources>,
     syscalls: Arc<Syscalls>,
     can_revoke: bool,
     attrs: Attributes,
@@ -54,6 +55,7 @@ impl Kernel {
             interrupts: Arc::default(),
             lease,
             retries: Arc::default(),
+            sources: Arc::default(),
             syscalls: syscalls.into(),
             can_revoke: false,
             attrs,

@@ -35,10 +35,14 @@ impl Kernel {
         let (name, since, can_revoke) = (name.to_owned(), lease.answers(), self.can_revoke);
         let (retry, syscalls, thread) =
             (self.retries.of(request.pid()), self.syscalls.clone(), request.pid());
+        let sources = self.sources.clone();
         let find = async move {
             volume.await_append(thread).await;
-            let leased =
-                if retry.is_none() { volume.lookup_leased(thread.into(), parent.0, &name) } else { None };
+            let leased = if retry.is_none() && !sources.has(thread) {
+                volume.lookup_leased(thread.into(), parent.0, &name)
+            } else {
+                None
+            };
             let (node, keep, is_at_rest) = match leased {
                 Some((node, keep)) => {
                     let is_at_rest = node.as_ref().is_some_and(|node| volume.is_closed_file(node));
@@ -52,6 +56,11 @@ impl Kernel {
                         let (node, kept) = volume.lookup_and_keep(parent.0, &name).await?;
                         *retry.lock() = kept;
                         Ok((node, false))
+                    };
+                    let find = async {
+                        let (node, is_at_rest) = find.await.inspect_err(|_| sources.end(thread))?;
+                        let node = sources.check(&volume, thread, node, || syscalls.renames(thread)).await;
+                        node.map(|node| (node, is_at_rest))
                     };
                     let found = volume.showing(Box::pin(find)).await;
                     let is_newer = !volume.drop_older_holding(|dir| dir == parent.0).await;

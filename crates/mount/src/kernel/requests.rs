@@ -212,6 +212,7 @@ impl Filesystem for Kernel {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
+        self.sources.end(request.pid());
         self.end_append_at(parent, name);
         self.end_append_at(new_parent, new_name);
         let locked = [parent, new_parent, self.child_of(parent, name), self.child_of(new_parent, new_name)];

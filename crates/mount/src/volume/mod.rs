@@ -38,6 +38,7 @@ use self::leased::{Kept, Leases};
 use self::locks::Locks;
 pub use self::locks::{Obstacle, Target};
 use self::names::Names;
+pub use self::names::sources::Sources;
 pub use self::names::{Closes, OpenDir, SAFE_COUNT};
 use self::ownership::Ownership;
 pub use self::ownership::User;

@@ -14,6 +14,7 @@ mod make;
 mod pins;
 mod remove;
 mod rename;
+pub(super) mod sources;
 mod successors;
 mod sweep;
 
