@@ -8,8 +8,7 @@
 
 **Cause.** By reading: `remove_unchanged` claims the names with `Hold::Loose`, whose span is byte 1. A closing writer tests `Span::IN_PLACE`, which is byte 0. So it does not wait for the removal, and confirms an append that came after the mover's last look. S3's conditional delete claims both bytes, and lost no line in the same test.
 
-**Fix.** The removal holds its names as a rename does, with `Hold::Prompt`. A close that comes too late then gives `ESTALE`. No other removal held a name loosely.
+**Fix.** Open. With `Hold::Prompt`, the case missed none of 1,342 lines, against 3 of 77, and an independent test missed none of 4,270.
+But the simulator's `a_paused_move_between_containers_brings_back_no_freed_bytes` then failed: the paused move no longer gave `Expired`. That was not traced, and the change was undone.
 
-**Cost.** A close waits for such a removal, and a removal whose claim was lost can fail. Not timed.
-
-**Test.** The case of this name. It missed 3 of 77 lines without the fix, and none of 1,342 with it.
+**Test.** The case of this name, expected to fail.

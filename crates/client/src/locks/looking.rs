@@ -14,7 +14,7 @@ pub enum Hold {
     Shared,
     /// It waits for no early session or absent node, and no write fails if it is lost.
     Loose,
-    /// Likewise, but writes fail if it is lost. Closes of the file wait for it, so a removal needs at least this.
+    /// Likewise, but writes fail if it is lost. Closes of the file wait for it.
     Prompt,
     /// It also waits for what early sessions have written there.
     Reserved,

@@ -56,7 +56,7 @@ impl Session {
     /// Gives the paths of those that it has left.
     async fn remove_unchanged(&self, view: &Reader, files: Vec<File>, locks: usize) -> Result<Vec<Path>> {
         let paths = Vec::from_iter(files.iter().map(|file| file.stat.path.clone()));
-        let names = Vec::from_iter(paths.iter().map(|path| (path.clone(), Hold::Prompt)));
+        let names = Vec::from_iter(paths.iter().map(|path| (path.clone(), Hold::Loose)));
         let _budget = self.0.trees.bulk.take(locks).await;
         let claim = self.claim_without_look(&names).await?;
         let removing = async {
