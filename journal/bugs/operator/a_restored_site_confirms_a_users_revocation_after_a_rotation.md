@@ -10,4 +10,6 @@ A cut-off site of two did not confirm `quota` either, and `revoke` still failed 
 **Cause.** `Everyone::amend` adds the register's policy, which now has each rotated node, to every amendment. `Awaited::Saved` in crates/core/src/access/calls.rs
 confirms only once all of an amendment's revocations of nodes are in force, and a waiting site puts none in force.
 
+**Fix.** Only `vouch` sends the rotations again. It costs nothing.
+
 **Test.** The case of this name.

@@ -11,8 +11,8 @@ A node that then started with the revoked key and an empty disk joined the site 
 `revoked_before` for a `Subject::Node` from it, so no later command sends it again, but for another `rotate --finish`. By reading, `vouch` does not send the list for clients either,
 since it takes `Register::policy` and not `Deployment::policy`.
 
-**Fix.** The register's policy includes the keys that a rotation ended, and `vouch` sends the deployment's whole policy. A removed node's key stays out of it, since that node must still hear of its removal.
+**Fix.** `vouch` sends the deployment's whole policy, and the keys that a rotation ended. A removed node's key stays out of it, since that node must still hear of its removal.
 
-**Cost.** Each amendment carries one more entry for each rotated node.
+**Cost.** None. A first attempt put them into every amendment, which [made `revoke` fail](a_restored_site_confirms_a_users_revocation_after_a_rotation.md).
 
 **Test.** The case of this name.

@@ -1,4 +1,3 @@
-# xfail
 """A cluster's only site is backed up, a node's key is rotated, and the site is restored. `revoke` of a user must succeed before the
 `vouch` lets users in. In the control no key is rotated."""
 

@@ -125,16 +125,21 @@ impl Register {
     /// Its revocations, for the cluster.
     pub fn policy(&self) -> Result<Policy, ConfigError> {
         let names = self.revoked_names.iter().map(|(name, &time)| (Subject::Client(name.clone()), time));
-        // A removed node must still be able to hear of its removal.
-        let rotated = self.former_keys()?.issued_before.into_iter().filter(|&(_, time)| time < FOR_EVER);
         let first = self.issued.iter().filter_map(|it| Some((&it.key, it.revocation?)));
         let first = first.map(|(key, id)| Ok((self.key(key)?, [(id, Default::default())].into())));
         Ok(Policy {
             revoked: self.revoked_keys.iter().map(|key| self.key(key)).collect::<Result<_, _>>()?,
-            revoked_before: names.chain(rotated.map(|(node, time)| (Subject::Node(node), time))).collect(),
+            revoked_before: names.collect(),
             revocations: first.collect::<Result<_, ConfigError>>()?,
             ..Policy::default()
         })
+    }
+
+    /// The revocations of nodes' earlier keys. A removed node has none, since it must still hear of its removal.
+    pub fn rotations(&self) -> Result<Policy, ConfigError> {
+        let rotated = self.former_keys()?.issued_before.into_iter().filter(|&(_, time)| time < FOR_EVER);
+        let revoked_before = rotated.map(|(node, time)| (Subject::Node(node), time)).collect();
+        Ok(Policy { revoked_before, ..Policy::default() })
     }
 
     /// Not yet signed. A revoked key that no client was given may be a node's.

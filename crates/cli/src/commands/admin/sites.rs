@@ -33,7 +33,8 @@ pub async fn set_shards(cluster: &mut Cluster, name: &str, count: u16) -> Result
 
 pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
     let deployment = Deployment::open(dir)?;
-    let (mut topology, revocations) = (deployment.topology().clone(), deployment.policy()?);
+    let (mut topology, mut revocations) = (deployment.topology().clone(), deployment.policy()?);
+    revocations.join(&deployment.register()?.rotations()?);
     drop(deployment);
     let site = find(&mut topology, name)?.clone();
     let direct = cluster::connect(dir, &site).await;
