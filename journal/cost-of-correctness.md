@@ -127,3 +127,31 @@ the old range.
 The host was busier during every run of 0.8.0, which favours the new code and could hide a small cost. Commits by 16 processes are 3.8 times as fast, far more than the runs
 differ among themselves. A mount's rename, `O_EXCL`, `unlink` and `flock` at depth 1, and its rename and `mkdir` at depth 4 are below the old range, as are the hand-off's
 two p99s, but the host may explain some or all of that. The hand-off was fresh in all three new runs. The third run of 0.8.0, on the busiest host, was not.
+
+## 0.13.0
+
+Release builds ran in turn on an otherwise idle machine with 32 cores, with their data in memory. Fixes after `149a178b` have not been timed.
+
+| | `79f33035` | `149a178b` |
+| --- | ---: | ---: |
+| Hand-off: acknowledged, median, ms | 1.92, 1.99, 1.98 | 2.01, 1.98, 2.00 |
+| Hand-off: acknowledged, p99, ms | 7.9, 7.4, 4.5 | 4.6, 3.7, 3.8 |
+| Hand-off: visible elsewhere, p99, ms | 117, 117, 123 | 112, 112, 113 |
+| Hand-off: the nodes' CPU, s | 156, 160, 158 | 163, 154, 157 |
+| Workflow: acknowledged, median, ms | 4.8, 5.7, 5.6 | 5.2, 5.3, 5.8 |
+| Workflow: acknowledged, p99, ms | 14, 45, 46 | 668, 395, 385 |
+| Workflow: visible elsewhere, p99, ms | 297, 319, 305 | 303, 303, 303 |
+| Mount: `untar`, s | 5.07, 5.61, 5.38 | 6.43, 6.97, 6.01 |
+| Mount: `cp`, s | 8.04, 7.21, 8.53 | 10.06, 9.21, 9.48 |
+| Mount: `rm`, s | 2.92, 3.04, 3.13 | 3.13, 3.00, 3.19 |
+| Mount: `committers`, s | 1.50, 1.41, 1.56 | 1.39, 1.47, 1.53 |
+| Mount: `stream_out`, s | 0.82, 0.83, 0.93 | 0.84, 0.80, 0.87 |
+| Mount: `stream_in`, s | 0.42, 0.37, 0.68 | 0.54, 0.41, 0.49 |
+| S3: puts of 4 KiB a second, one client | 301, 270, 268 | 267, 268, 270 |
+| S3: the same, 192 clients | 11,835, 10,286, 10,414 | 9,539, 9,914, 9,476 |
+| S3: gets of them | 78,098, 78,998, 72,332 | 69,512, 69,855, 65,570 |
+| S3: eight puts of 64 MiB at once, MB/s | 1,571, 1,740, 1,559 | 1,313, 1,041, 1,792 |
+
+The commands were `plait bench handoff`, the same with `--workflow --seconds 10`, `bench/mount.py --files 2000 --mib 512` and `plait bench s3 --seconds 4`. No hand-off had an error or a wrong result.
+
+A mount's `untar` and `cp` take a fifth longer, and S3 serves a tenth fewer small requests. The workflow's p99 is nine times as long. That is not traced; it began on a new cluster, whose first changes of name wait for a lease's term.
