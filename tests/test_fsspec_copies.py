@@ -11,6 +11,7 @@ import fsspec
 import pytest
 from fsspec.callbacks import Callback
 from harness import noise
+from pyarrow.fs import FSSpecHandler, PyFileSystem, SubTreeFileSystem, copy_files
 
 known_issue = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 
@@ -133,6 +134,18 @@ def test_pyarrows_copy_raises_the_error_of_a_close(cluster, container, tmp_path,
     command = [sys.executable, "-c", ARROW_COPY.format(imports), cluster.config("arden"), container, tmp_path]
     done = subprocess.run(command, capture_output=True, text=True)
     assert done.stdout.split() == ["raised"] * 8, done.stderr
+
+
+@pytest.mark.parametrize("use_threads", [True, False])
+def test_pyarrows_copy_within_plait_keeps_modes_or_raises(fs, container, use_threads):
+    session = fs.session(container)
+    session.put("in/key", b"secret", mode=0o600, meta={"owner": "kim"})
+    session.put("file", b"in the way")
+    tree = SubTreeFileSystem(container, PyFileSystem(FSSpecHandler(fs)))
+    copy_files("in", "out", tree, tree, use_threads=use_threads)
+    assert (session.stat("out/key").mode, session.stat("out/key").meta) == (0o600, {"owner": "kim"})
+    with pytest.raises(NotADirectoryError):
+        copy_files("in/key", "file/key", tree, tree, use_threads=use_threads)
 
 
 def test_a_download_to_a_descriptor_reaches_its_open_file(fs, container, tmp_path):

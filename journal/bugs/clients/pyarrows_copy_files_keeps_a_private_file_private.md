@@ -6,7 +6,9 @@
 
 **The promise.** A copy [keeps modes and metadata](../../../docs/cli.md#copying), as fsspec's `copy` and pyarrow's `copy_file` do.
 
-**Cause.** `_guard` in python/plait/filesystem/_arrow.py wraps only the target's file system, which then no longer equals the source's.
+**Cause.** `_guard` in python/plait/filesystem/_arrow.py wrapped only the target's file system, which then no longer equalled the source's.
 Arrow calls `copy` only between equal file systems. Otherwise it reads the bytes and writes them again.
 
-**Test.** The case of this name.
+**Fix.** Equal file systems are passed on as they are. `copy` raises its own errors, so there is no `close` to watch.
+
+**Test.** The case of this name, and `test_pyarrows_copy_within_plait_keeps_modes_or_raises`.

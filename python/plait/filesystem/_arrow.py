@@ -41,6 +41,9 @@ def _guard(arrow: Any) -> None:
     def checked(
         plainly: Callable[..., None], source_fs: Any, source: Any, target_fs: Any, *args: Any
     ) -> None:
+        # Between equal file systems Arrow calls `copy`, which keeps modes and metadata, and raises by itself.
+        if source_fs.equals(target_fs):
+            return plainly(source_fs, source, target_fs, *args)
         failures: list[BaseException] = []
         plainly(source_fs, source, reporting(target_fs, failures.append), *args)
         if failures:

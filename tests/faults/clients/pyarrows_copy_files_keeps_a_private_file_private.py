@@ -1,4 +1,3 @@
-# xfail
 """pyarrow's `copy_files` within a container gives what fsspec's `copy` gives: the source's mode and metadata.
 
 The control copies with pyarrow's `copy_file`.
