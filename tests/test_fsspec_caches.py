@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import itertools
 import multiprocessing
 import os
 import pickle
@@ -345,3 +346,78 @@ def test_two_dir_file_systems_have_transactions_at_once(fs, cache, container, fo
             raise KeyError
         assert fs.find(container) == [f"{container}/{folders[1]}/2"]
     assert sorted(name[-1] for name in fs.find(container)) == ["1", "2", "3"]
+
+
+def stack_up(fs, kinds, container):
+    """The highest layer, and the container's prefix there."""
+    for kind in kinds.split():
+        fs = fsspec.filesystem(
+            kind, fs=fs, skip_instance_cache=True, **{"path": container} if kind == "dir" else {}
+        )
+    return fs, "" if "dir" in kinds else f"{container}/"
+
+
+def change_at_each_step(fs, monkeypatch, change):
+    """Calls `change` with a new number whenever the file system takes a name apart."""
+    split, numbers = type(fs)._split, itertools.count(1)
+
+    def change_and_split(self, name):
+        change(next(numbers))
+        return split(self, name)
+
+    monkeypatch.setattr(type(fs), "_split", change_and_split)
+
+
+@pytest.mark.parametrize("kinds", [*WHOLE, "blockcache", "dir", "dir simplecache", "filecache dir"])
+def test_one_call_reads_one_cut_through_any_layers(fs, container, kinds, monkeypatch):
+    top, prefix = stack_up(fs, kinds, container)
+    a, b = names = [f"{prefix}d/a", f"{prefix}d/b"]
+    session = fs.session(container)
+    change_at_each_step(fs, monkeypatch, lambda it: session.put_many({"d/a": b"%d" % it, "d/b": b"%d" % it}))
+    for _ in "downloaded", "downloaded again":
+        assert len(set(top.cat_ranges([a, b, a], [0] * 3, [None] * 3, on_error="raise"))) == 1
+        for found in top.cat(names), top.cat(f"{prefix}d/*"), top.cat(f"{prefix}d", recursive=True):
+            assert found == dict.fromkeys(names, found[a])
+
+
+def test_files_that_are_unpacked_on_their_way_come_from_one_cut(fs, container, tmp_path, monkeypatch):
+    cache = fsspec.filesystem("simplecache", fs=fs, compression="gzip")
+    session, names = fs.session(container), [f"{container}/a", f"{container}/b"]
+    change_at_each_step(
+        fs, monkeypatch, lambda it: session.put_many(dict.fromkeys("ab", gzip.compress(b"%d" % it)))
+    )
+    assert len(set(cache.cat(names).values())) == 1
+    fs.get(names, f"{tmp_path}/", compression="gzip")
+    assert (tmp_path / "a").read_bytes() == (tmp_path / "b").read_bytes()
+
+
+@pytest.mark.parametrize("kind", WHOLE)
+def test_a_call_that_reads_an_older_cut_leaves_a_newer_copy(fs, cache, container):
+    fs.pipe(old := {f"{container}/{name}": b"old" for name in "abc"})
+    _, changed, removed = old
+    copies = []
+
+    class AfterTheFirst(fsspec.Callback):
+        def relative_update(self, inc=1):
+            if fs.exists(removed) and list(Path(cache.storage[-1]).glob(".plait-version-*")):
+                fs.rm(removed)
+                fs.pipe(changed, b"new")
+                with cache.open(changed) as file:
+                    copies.append(Path(file.name))
+
+    assert cache.cat(list(old), callback=AfterTheFirst()) == old
+    assert [it.read_bytes() for it in copies] == [b"new"]
+    assert not list(Path(cache.storage[-1]).glob(".plait-" + "?" * 16))
+
+
+@pytest.mark.parametrize("kind", WHOLE)
+@pytest.mark.parametrize("suffix", ["bz2", "xz", "gz", "zip"])
+def test_open_local_names_the_copy_of_a_compressed_file(fs, kind, container, tmp_path, suffix):
+    with fsspec.open(f"plait://{container}/f.{suffix}", "wb", compression="infer") as file:
+        file.write(b"reads")
+    url, options = f"{kind}::plait://{container}/f.{suffix}", {kind: {"cache_storage": str(tmp_path)}}
+    for mode in "rb", "rt":
+        copy = fsspec.open_local(url, mode, compression="infer", **options)
+        assert Path(copy).read_bytes() == fs.cat(f"{container}/f.{suffix}")
+    with fsspec.open_files([url], "rt", "infer", **options) as (file,):
+        assert file.read() == "reads"

@@ -17,7 +17,7 @@ from .._intent import Intent
 from .._saving import SavedOnClose, closed_on_failure, watched
 from ..errors import ClosedError
 from ._appends import AppendFile
-from ._files import ReadFile
+from ._files import CachedCopy, ReadFile
 
 
 class CompressedFile(io.BufferedIOBase):
@@ -29,6 +29,8 @@ class CompressedFile(io.BufferedIOBase):
         self._lock, self._pid = Lock(), os.getpid()
         if isinstance(file, AppendFile):
             file.is_compressed = True
+        if isinstance(file, CachedCopy):
+            self.name = file.name  # `open_local` returns it.
 
     def readable(self) -> bool:
         return bool(self._file.readable())
@@ -120,7 +122,7 @@ class _Closing:
         self._codec = codec
 
     def __call__(self, file: Any, *args: Any, **options: Any) -> Any:
-        if not isinstance(file, ReadFile | SavedOnClose | AppendFile):
+        if not isinstance(file, ReadFile | CachedCopy | SavedOnClose | AppendFile):
             return self._codec(file, *args, **options)
         with closed_on_failure(file):
             return CompressedFile(self._codec(file, *args, **options), file)

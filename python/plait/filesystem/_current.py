@@ -8,20 +8,25 @@ import contextlib
 import errno
 import functools
 import hashlib
+import io
 import os
 import weakref
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations import cached
+from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.utils import infer_compression
 
 from .._forks import Lock
 from ..errors import InvalidError, _from_errno
 from ._base import is_ours
-from ._layers import layers
+from ._compression import wrap_compressors
+from ._files import CachedCopy
+from ._layers import at_one_cut, layers
 from ._local import name_beside
 from ._patterns import is_one
 from ._reads import NO_FILE, Bound
@@ -44,18 +49,23 @@ def _stamp(file: Any, version: str) -> bytes:
 
 def _open_if_current(copy: str, version: str) -> Any:
     with contextlib.suppress(FileNotFoundError), contextlib.ExitStack() as closing:
-        file = closing.enter_context(open(copy, "rb"))
+        file = closing.enter_context(CachedCopy(io.FileIO(copy)))
         if _stamp_of(copy).read_bytes() == _stamp(file, version):
             closing.pop_all()
             return file
     return None
 
 
-class _Copies:
-    """One call's reads through a cache of whole files."""
+def _version(cache: Any, name: str) -> str:
+    below, inner = layers(cache, name)[-1]
+    return f"{below.ukey(inner)} {cache.compression}"
 
-    def __init__(self, cache: Any) -> None:
-        self._cache, self._has_grown = cache, False
+
+class _Copies:
+    """One call's reads through a cache of whole files. With `fixed`, its stand-in, they are of one cut."""
+
+    def __init__(self, cache: Any, fixed: Any = None) -> None:
+        self._cache, self._source, self._has_grown = cache, fixed or cache, False
 
     def close(self) -> None:
         if self._has_grown:
@@ -68,45 +78,57 @@ class _Copies:
         copies = [os.path.join(folder, cache._mapper(name)) for folder in cache.storage]
         own = held.get((copies[-1], name))
         if isinstance(cache, cached.SimpleCacheFileSystem) and own is not None and own.is_unsaved():
-            return open(own.fn, "rb")
-        version = self._version(name)
+            return CachedCopy(io.FileIO(own.fn))
+        version = _version(self._source, name)
         found = filter(None, (_open_if_current(copy, version) for copy in copies))
         file = next(found, None) or self._download(name, copies[-1], version)
-        file.original = name  # Archives take their compression from it.
+        file.original = name
         return file
 
-    def read(self, path: str, start: Bound, end: Bound, on_error: str) -> bytes | Exception:
+    def read(self, path: str, ranges: list[tuple[Bound, Bound]], on_error: str) -> list[bytes | Exception]:
+        found: list[bytes | Exception] = []
         try:
             with self.open(path) as file:
-                start, end, _ = slice(start, end).indices(os.fstat(file.fileno()).st_size)
-                file.seek(start)
-                return bytes(file.read(max(0, end - start)))
+                size = os.fstat(file.fileno()).st_size
+                for bounds in ranges:
+                    start, end, _ = slice(*bounds).indices(size)
+                    file.seek(start)
+                    found.append(file.read(max(0, end - start)))
         except NO_FILE as error:  # Callers take an error that is returned or omitted for a missing file.
             if on_error == "raise":
                 raise
-            return error
+            return [error] * len(ranges)
+        return found
 
-    def _version(self, name: str) -> str:
-        below, inner = layers(self._cache, name)[-1]
-        return f"{below.ukey(inner)} {self._cache.compression}"
+    def _is_present(self, name: str, version: str) -> bool:
+        try:
+            return _version(self._cache, name) == version
+        except NO_FILE:
+            return False
 
     def _download(self, name: str, copy: str, version: str) -> Any:
         cache, partial, stamp = self._cache, name_beside(copy), _stamp_of(copy)
         options = {"compression": cache.compression} if cache.compression else {}
         cache._mkcache()
         with _listing():
-            cache._make_local_details(name)
+            self._source._make_local_details(name)
         self._has_grown = True
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(Path(partial).unlink, missing_ok=True)
-            cache.fs.get_file(name, partial, callback=getattr(cache, "callback", DEFAULT_CALLBACK), **options)
+            callback = getattr(cache, "callback", DEFAULT_CALLBACK)
+            self._source.fs.get_file(name, partial, callback=callback, **options)
             if os.path.isdir(partial):
                 os.rmdir(partial)
                 raise _from_errno(errno.EISDIR, name)
-            file = on_failure.enter_context(open(copy, "rb", opener=lambda _, flags: os.open(partial, flags)))
-            stamp.unlink(missing_ok=True)
-            os.replace(partial, copy)
-            if self._version(name) == version:
+            raw = io.FileIO(copy, opener=lambda _, flags: os.open(partial, flags))
+            file = on_failure.enter_context(CachedCopy(raw))
+            is_present = self._is_present(name, version)
+            if is_present or self._source is cache:
+                stamp.unlink(missing_ok=True)
+                os.replace(partial, copy)
+            else:  # Somebody may have been given the name of a newer copy.
+                os.remove(partial)
+            if is_present:
                 Path(partial).write_bytes(_stamp(file, version))
                 os.replace(partial, stamp)
             on_failure.pop_all()
@@ -122,14 +144,14 @@ def _cat(
     **options: Any,
 ) -> Any:
     path = list(path) if isinstance(path, Iterator) else path
-    names = cache.expand_path(path, recursive=recursive, maxdepth=options.get("maxdepth"))
-    if recursive:
-        names = [name for name in names if not cache.isdir(name)]
-    is_single = is_one(path) and len(names) == 1 and not recursive
-    how = options.get("start"), options.get("end"), "raise" if is_single else on_error
-    callback.set_size(len(names))
-    with contextlib.closing(_Copies(cache)) as copies:
-        found = {name: copies.read(name, *how) for name in callback.wrap(names)}
+    with at_one_cut(cache) as fixed, contextlib.closing(_Copies(cache, fixed)) as copies:
+        names = fixed.expand_path(path, recursive=recursive, maxdepth=options.get("maxdepth"))
+        if recursive:
+            names = [name for name in names if not fixed.isdir(name)]
+        is_single = is_one(path) and len(names) == 1 and not recursive
+        how = [(options.get("start"), options.get("end"))], "raise" if is_single else on_error
+        callback.set_size(len(names))
+        found = {name: copies.read(name, *how)[0] for name in callback.wrap(names)}
     if is_single:
         return found[names[0]]
     return {name: it for name, it in found.items() if isinstance(it, bytes) or on_error != "omit"}
@@ -140,19 +162,43 @@ def _cat_ranges(
 ) -> list[bytes | Exception]:
     paths = list(paths)
     starts, ends = (it if isinstance(it, list | tuple) else [it] * len(paths) for it in (starts, ends))
-    with contextlib.closing(_Copies(cache)) as copies:
-        return [copies.read(*wanted, on_error) for wanted in zip(paths, starts, ends, strict=True)]
+    ranges = defaultdict(list)
+    for path, start, end in zip(paths, starts, ends, strict=True):
+        ranges[path].append((start, end))
+    with at_one_cut(cache) as fixed, contextlib.closing(_Copies(cache, fixed)) as copies:
+        found = {path: iter(copies.read(path, bounds, on_error)) for path, bounds in ranges.items()}
+    return [next(found[path]) for path in paths]
+
+
+def _past_blocks(cache: Any, paths: Any) -> Any:
+    """`blockcache` fetches each block by name, into a file that all versions share. So it keeps none."""
+    for name in map(cache._strip_protocol, paths):
+        if infer_compression(name) if cache.compression == "infer" else cache.compression:
+            raise InvalidError(f"blockcache cannot decompress {name!r}; pass `compression` to `open`")
+    return cache.fs
+
+
+def _cat_past_blocks(cache: Any, path: Any, *args: Any, **options: Any) -> Any:
+    found = cache.fs.cat(path, *args, **options)
+    _past_blocks(cache, found if isinstance(found, dict) else [path])
+    return found
+
+
+def _cat_ranges_past_blocks(cache: Any, paths: Any, *args: Any, **options: Any) -> Any:
+    return _past_blocks(cache, paths := list(paths)).cat_ranges(paths, *args, **options)
+
+
+def _cat_ranges_in_dir(fs: Any, paths: Any, *args: Any, **options: Any) -> Any:
+    """Older releases of fsspec read each range by a call of its own."""
+    return fs.fs.cat_ranges(fs._join(paths), *args, **options)
 
 
 def open_current(cache: Any, path: str, **options: Any) -> Any:
-    if isinstance(cache, cached.WholeFileCacheFileSystem):
-        with contextlib.closing(_Copies(cache)) as copies:
-            return copies.open(path)
-    # `blockcache` fetches each block by name, into a file that all versions share. So it keeps none.
-    name = cache._strip_protocol(path)
-    if infer_compression(name) if cache.compression == "infer" else cache.compression:
-        raise InvalidError(f"blockcache cannot decompress {name!r}; pass `compression` to `open`")
-    return cache.fs.open(name, "rb", **options)
+    if not isinstance(cache, cached.WholeFileCacheFileSystem):
+        return _past_blocks(cache, [path]).open(cache._strip_protocol(path), "rb", **options)
+    wrap_compressors()
+    with contextlib.closing(_Copies(cache)) as copies:
+        return copies.open(path)
 
 
 def guard_cached_reads() -> None:
@@ -168,3 +214,6 @@ def guard_cached_reads() -> None:
     guard(cached.WholeFileCacheFileSystem, "cat", _cat)
     guard(cached.WholeFileCacheFileSystem, "cat_ranges", _cat_ranges)
     guard(cached.SimpleCacheFileSystem, "cat_ranges", _cat_ranges)
+    guard(cached.CachingFileSystem, "cat", _cat_past_blocks)
+    guard(cached.CachingFileSystem, "cat_ranges", _cat_ranges_past_blocks)
+    guard(DirFileSystem, "cat_ranges", _cat_ranges_in_dir)

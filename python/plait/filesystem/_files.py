@@ -2,7 +2,7 @@
 
 import contextlib
 import io
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 from fsspec.spec import AbstractBufferedFile
 
@@ -61,6 +61,17 @@ def _take(fs: Base, name: str, pin: Pin | None) -> tuple[Stat, Pin, bytes | _nat
         raise
 
 
+class CachedCopy(io.BufferedReader):
+    """A cache's local copy of a file."""
+
+    original: str
+    """The file's name. Archives take their compression from it."""
+
+    def __enter__(self) -> Self:
+        """As with fsspec's own files, `with` may close it a second time."""
+        return self
+
+
 class ReadFile(AbstractBufferedFile):
     """Reads the file as it was when it was opened, also in a process that unpickles it."""
 
@@ -72,6 +83,8 @@ class ReadFile(AbstractBufferedFile):
         self, fs: Base, name: str, pin: Pin | None = None, view: View | None = None, **options: Any
     ) -> None:
         self._lock = _forks.Lock()
+        if not (view or pin):
+            view = fs._shared_view(fs._split(name)[0])
         stat, self._pin, self._source = _take_at(view, fs._split(name)[1]) if view else _take(fs, name, pin)
         try:
             self._stat = stat

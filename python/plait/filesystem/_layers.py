@@ -1,12 +1,14 @@
 """The caches and `DirFileSystem`s that a program has put over Plait's file system."""
 
+import contextlib
 import functools
+from collections.abc import Iterator
 from typing import Any
 
 from fsspec.implementations.cached import CachingFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 
-from ._base import is_ours
+from ._base import Base, is_ours
 from ._transaction import CheckedTransaction
 
 WRITES = "pipe", "pipe_file", "write_bytes", "write_text", "touch", "put", "put_file", "upload"
@@ -26,13 +28,28 @@ def in_transaction(fs: Any) -> Any:
     return next((layer for layer, _ in layers(fs, "") if layer._intrans), None)
 
 
-def joining(fs: Any, transaction: Any) -> Any:
-    """A stand-in whose writes join a higher layer's transaction. Other users of `fs` are not in that."""
-    stand_in = object.__new__(type(fs))
+def _stand_in(layer: Any, **changes: Any) -> Any:
+    stand_in = object.__new__(type(layer))
     # A cache passes even `__dict__` on.
     state = object.__getattribute__(stand_in, "__dict__")
-    state.update(object.__getattribute__(fs, "__dict__"), _intrans=True, _transaction=transaction)
+    state.update(object.__getattribute__(layer, "__dict__"), **changes)
     return stand_in
+
+
+def joining(fs: Any, transaction: Any) -> Any:
+    """A stand-in whose writes join a higher layer's transaction. Other users of `fs` are not in that."""
+    return _stand_in(fs, _intrans=True, _transaction=transaction)
+
+
+@contextlib.contextmanager
+def at_one_cut(fs: Any) -> Iterator[Any]:
+    """A stand-in for any layer, whose reads of a container all use one view."""
+    if isinstance(fs, DirFileSystem | CachingFileSystem):
+        with at_one_cut(fs.fs) as below:
+            yield _stand_in(fs, fs=below)
+    else:
+        with fs._at_one_cut() if isinstance(fs, Base) else contextlib.nullcontext(fs) as lowest:
+            yield lowest
 
 
 def guard_cache_transactions() -> None:

@@ -94,11 +94,10 @@ class Listings(Base):
 
     def ukey(self, path: str) -> str:
         """fsspec's own goes by the size and the mtime, which moves and some copies keep."""
-        session, inner = self._locate(path)
-        inner = re.sub("/+", "/", inner).removeprefix(
-            "/"
-        )  # Dask adds `/_metadata` to a URL that may end in `/`.
-        with session.view() as view:
+        container, inner = self._split(path)
+        # Dask adds `/_metadata` to a URL that may end in `/`.
+        inner = re.sub("/+", "/", inner).removeprefix("/")
+        with self._view(container) as view:
             version = view.stat(inner, follow_symlinks=True), view._reader().identity(_args.path(inner))
         return hashlib.sha256(ascii(version).encode()).hexdigest()
 

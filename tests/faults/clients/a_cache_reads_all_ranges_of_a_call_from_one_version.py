@@ -1,4 +1,3 @@
-# xfail sometimes
 """One `cat_ranges` through `simplecache::` or `filecache::` gives ranges of one version of a file that another process keeps replacing.
 
 The control reads without a cache.
