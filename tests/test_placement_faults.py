@@ -66,7 +66,7 @@ def test_a_site_restored_to_before_the_placement_ships_none_of_what_it_takes(clu
     secret, public = ([cluster.connect("arden", it) for _ in range(4)] for it in ("genomes", "open"))
     for number in range(4):
         secret[number].put_many({f"SECRET-dir/{number}": b"SECRET bytes"})
-        public[number].put(f"PUBLIC/{number}", b"public")
+        public[number].put(f"PUBLIC/{number}", b"PUBLIC")
     secret[0].put("SECRET-large", LARGE)
     public[0].put("large", noise(1 << 20, 1))
     cluster.dev("heal")
@@ -168,7 +168,7 @@ def test_two_restored_sites_exchange_nothing_until_they_have_the_present_placeme
             session.flush(2)
     cluster.run("arden.kim", "cat", "--timeout=2", "alone/a", code=1)
     assert b"present placement" in cluster.run("arden", "health", code=1).stderr
-    (public := cluster.connect("arden", "open")).put("PUBLIC", b"")
+    (public := cluster.connect("arden", "open")).put("PUBLIC", b"PUBLIC")
 
     start(cluster, *cluster.nodes("brisk"))
     cluster.run("corvel", "wait", public.token())
@@ -236,7 +236,7 @@ def test_a_site_whose_topology_is_newer_and_lacks_the_placement_ships_none_of_it
         for file in tmp_path.glob("*/topology.toml"):
             file.write_text(file.read_text().replace("version = 1\n", "version = 9\n"))
     (secret := cluster.connect("arden", "genomes")).put("SECRET", b"SECRET")
-    (public := cluster.connect("arden", "open")).put("PUBLIC", b"")
+    (public := cluster.connect("arden", "open")).put("PUBLIC", b"PUBLIC")
     cluster.dev("heal")
     cluster.run("corvel", "wait", secret.token(), public.token())
     corvel.check(b"PUBLIC", b"SECRET")
@@ -348,7 +348,8 @@ def test_the_history_checker_passes_on_a_placed_container_beside_an_ordinary_one
         assert done.returncode == 0, done.stdout.decode()
         for rule in b"durable", b"flushed", b"causal", b"token", b"monotonic", b"converge":
             assert re.search(rb"^  %s +[1-9]\d* +0$" % rule, done.stdout, re.MULTILINE), done.stdout.decode()
-    cluster.run("corvel", "wait", cluster.run("arden", "put", "--token", "-", "open/PUBLIC").stdout.strip())
+    token = cluster.run("arden", "put", "--token", "-", "open/PUBLIC", input=b"PUBLIC").stdout.strip()
+    cluster.run("corvel", "wait", token)
     # Every message and file that has any of the placed data names its lane.
     lanes = {bytes.fromhex(it.name)[::-1] for it in cluster.dir.glob("*/data/placed/*/lanes/" + "?" * 16)}
     assert len(lanes) > 4
