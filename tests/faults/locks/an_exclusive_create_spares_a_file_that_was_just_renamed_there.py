@@ -2,21 +2,19 @@
 
 In either order the result is what stays. With `control`, both use one mount."""
 
-import ctypes
 import os
 import random
 import sys
 import threading
 import time
 
-from rig import TMP, at, attempt, check, mount, refused, threads, up, verdict
+from rig import TMP, at, attempt, check, mount, no_replace, refused, threads, up, verdict
 
 up(nodes=3)
 with at() as s:
     s.mkdir("d")
 one = mount("c", TMP / "one") / "d"
 two = one if "control" in sys.argv else mount("c", TMP / "two") / "d"
-libc = ctypes.CDLL(None, use_errno=True)
 
 
 def exclusive(spare, path):
@@ -32,11 +30,6 @@ def append(path, data, flags=0, pause=0):
         os.write(file, data)
     finally:
         os.close(file)
-
-
-def no_replace(spare, path):
-    if libc.renameat2(-100, bytes(spare), -100, bytes(path), 1):
-        raise OSError(ctypes.get_errno(), "renameat2")
 
 
 for name, make in {"O_EXCL": exclusive, "link": os.link, "RENAME_NOREPLACE": no_replace}.items():

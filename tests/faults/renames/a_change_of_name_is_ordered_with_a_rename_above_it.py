@@ -3,20 +3,13 @@
 changes a name below one of the two. The files afterwards must be what one of the two orders gives, for the calls that
 succeeded. The second call starts a little later in each try."""
 
-import ctypes
 import os
 import time
 
 import fsspec
-from rig import TMP, at, attempt, check, mount, refused, threads, timed, up, verdict
+from rig import TMP, at, attempt, check, mount, no_replace, refused, threads, timed, up, verdict
 
 TRIES = 40
-libc = ctypes.CDLL(None, use_errno=True)
-
-
-def no_replace(source, target):
-    if libc.renameat2(-100, bytes(source), -100, bytes(target), 1):
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
 def create(path, flags):

@@ -2,24 +2,18 @@
 One calls renameat2(RENAME_NOREPLACE), as coreutils' `mv` does, and the other rename(2). Meanwhile one node pauses for 0.3 s.
 Both must return promptly. Control: both call rename(2)."""
 
-import ctypes
 import os
 import random
 import signal
 import sys
 import time
 
-from rig import TMP, A, attempt, check, forks, mount, now, pid_of, up, verdict
+from rig import TMP, A, attempt, check, forks, mount, no_replace, now, pid_of, up, verdict
 
 CONTROL = "control" in sys.argv
 up(nodes=3)
 places = [mount("c", TMP / name) for name in "ab"]
-libc, barrier, results = ctypes.CDLL(None, use_errno=True), forks.Barrier(3), forks.Queue()
-
-
-def no_replace(old, new):
-    if libc.renameat2(-100, bytes(old), -100, bytes(new), 1):
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+barrier, results = forks.Barrier(3), forks.Queue()
 
 
 def worker(place, rename, delay):

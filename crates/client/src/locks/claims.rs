@@ -286,10 +286,12 @@ impl Session {
         }
     }
 
-    /// Fails with [`Error::Exists`] if there is something at `path`. Waits while another caller has a claim to it, or is
-    /// moving a directory above it.
+    /// Fails with [`Error::Exists`] if there is something at `path`, also by a plain write that has returned. Waits while
+    /// another caller has a claim to it, or is moving a directory above it.
     pub async fn claim(&self, path: impl AsRef<[u8]>) -> Result<Claim> {
         let path = &Path::file(path)?;
+        self.check_writable()?;
+        self.await_acknowledged(path).await?;
         Ok(self.claim_vacant(path, Span::whole(true)).await?.for_writes_to(self, path))
     }
 
@@ -328,7 +330,7 @@ impl Session {
 
     /// Like [`Self::put_with`], but of all sessions of the site that create a path at once, only one succeeds.
     pub async fn create(&self, path: impl AsRef<[u8]>, data: impl Into<Bytes>, attrs: Attrs) -> Result<()> {
-        self.await_tree(&Path::file(&path)?).await?;
+        self.port().drain(self.1.timeout).await?;
         let claim = self.claim(&path).await?;
         self.put_with(path, data, attrs).await?;
         claim.finish().await

@@ -65,8 +65,12 @@ impl Session {
     }
 
     /// Likewise, for a caller that looks by itself. [`Claim::is_news`] tells whether a look beside this was late enough.
+    /// A name that is held exclusively needs a later look, which has the plain writes that had returned.
     pub async fn claim_without_look(&self, names: &[(Path, Hold)]) -> Result<Claim> {
         self.check_writable()?;
+        if let Some((name, _)) = names.iter().find(|(_, hold)| *hold == Hold::Exclusive) {
+            self.await_acknowledged(name).await?;
+        }
         let claim = self.acquire(wants_of(names), self.1.timeout).await?;
         Ok(names.iter().fold(claim, |claim, (name, _)| claim.for_writes_to(self, name)))
     }

@@ -86,6 +86,9 @@ impl Rename {
     pub async fn claim(session: &Session, from: Path, to: Path, rules: RenameRules) -> Result<Self> {
         session.check_writable()?;
         let (from, to) = (Path::file(from)?, Path::file(to)?);
+        if rules.is_exclusive && !rules.is_dir {
+            session.await_acknowledged(&to).await?;
+        }
         let mut rename = Self {
             session: session.clone(),
             from,
