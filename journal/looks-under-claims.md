@@ -18,7 +18,7 @@ lost confirmed bytes, twelve of them without any fault.
 | Voters let no sharer in for 0.1 s once sharers have been in the way three times in a row. | Otherwise a stream of puts starves a conditional one. A tree's waiter holds a span for this, but a creator that finds the file gives up after one attempt, and must hold nobody up. |
 | A writer also claims each directory that it would bring into being, alone. | That is what makes one of `N` and `N/part` fail. A waiter stops as soon as the directory exists, so a crowd takes one turn. |
 | A session's claims of many names share a budget of 4,096 locks. | Without it, 48 threads that each wrote a list ran into the session's limit, and failed. |
-| A condition first waits for all that the site has acknowledged. | Plain writes tell no voter. Doing it before the claim keeps the lock short, and makes an early refusal right too. |
+| A condition, or a mount's exclusive creation, first waits for all that the site has acknowledged. | Plain writes tell no voter. Doing it before the claim keeps the lock short, and makes an early refusal right too. |
 
 Plain `put` and `append` still ask nobody, which the peak load needs. So a condition cannot count one that is still under way. The same holds for any write at a site that is cut off.
 

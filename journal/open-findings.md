@@ -78,7 +78,3 @@ Three older failures have fixes with tests of their own, but were not replayed w
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
 
 A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it needs to.
-
-## An exclusive creation after a plain write
-
-In one run of `no_pair_of_writes_destroys_what_neither_replaces`, a mount's `O_EXCL` replaced a plain write that had returned, in 2 of 1,550 pairs. That build had experimental changes to the index. It is not traced.
