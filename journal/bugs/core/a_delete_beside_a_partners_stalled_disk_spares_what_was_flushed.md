@@ -1,0 +1,13 @@
+# A partner's stalled disk lets a dead job's delete void what was flushed since
+
+**Found by.** An independent test of the core.
+
+**How it shows.** At a site of two nodes, one node's syncs stall for 8 s. A job at the other sends the delete of a log, gets no acknowledgement, and is killed.
+Three seconds later a job at another site reads the log, appends through an open file, and flushes. When the disk answers, the delete shows. The log goes, and only `plait lost` has the flushed line.
+
+**Promise.** Flushed data survives, and a dead job's write [does not take effect much later](../../stale-writes.md). The known issues name no case that takes only a slow disk.
+
+**Cause.** The partner answers until its disk has hung for 10 s, so the author is neither cut off nor outrun, and `review_stale_writes` keeps the lane.
+The partner then asks about its [overdue copy](../stalls/a_hung_partners_copy_voided_flushed_appends.md), hears that nothing was discarded, and confirms it. That fix thus covers only a partner that falls silent.
+
+**Test.** The case of this name.

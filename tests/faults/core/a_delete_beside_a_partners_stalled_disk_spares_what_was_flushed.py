@@ -1,0 +1,36 @@
+# xfail sometimes
+"""At one of Arden's two nodes the syncs stall, for less time than makes a node stand still. A job at the other sends the delete of a log,
+gets no acknowledgement, and is killed. Three seconds later a job at Brisk appends to the log through an open file, and flushes. That line
+must not be void when the disk answers. With `control`, no delete is sent."""
+
+import time
+
+import fsspec
+from _core import CONTROL, hang, until
+from _k6 import start_deleter
+from rig import at, attempt, check, config, leave, now, pid_of, up, verdict
+
+STALL = 8
+up("--rtt", "40", "--threads", "1", sites="arden,brisk,corvel", nodes=2)
+send = start_deleter()
+assert until(lambda: at("brisk").get("other"), 60), "Brisk lacks the first writes"
+fs = fsspec.filesystem("plait", config=config("brisk"), timeout=90)
+syncs = "fdatasync,fsync"
+tracer = hang(pid_of("arden-1"), "-e", f"trace={syncs}", "-e", f"inject={syncs}:delay_exit={STALL}000000")
+began = now()
+if not CONTROL:
+    send()
+time.sleep(3)
+if not fs.exists("c/log"):
+    leave(3, "expected the delete to wait for the disk; got that it showed first")
+with fs.open("c/log", "ab") as log:
+    log.write(b"flushed\n")
+fs.session("c").flush(90)
+time.sleep(max(0, began + STALL + 1 - now()))
+tracer.kill()
+time.sleep(3)
+session = at("brisk", timeout=90)
+session.wait_for(at(timeout=90).site_token(90), 90)
+got, lost = attempt(lambda: session.get("log")), [it.why for it in session.lost()]
+check("the log at Brisk", not lost, f"{got!r}; lost: {lost}")
+verdict("that the flushed line is not void")
