@@ -1,0 +1,14 @@
+# fsspec's mode "a" and `symlink` replaced a directory that was just made
+
+**Found by.** An independent test of the clients.
+
+**How it showed.** After a mount's `mkdir` had returned, fsspec opened that name with `"ab"`, and a file took the directory's place with no error, within four tries. It replaced a new
+symbolic link to a directory too. A session's `symlink` likewise replaced a new directory.
+
+**The promise.** fsspec [never puts a file in a directory's place](../../../docs/concepts.md#plain-writes). Neither call is a plain write. Of two [changes of name](../../../docs/locks.md#changes-of-name), the later finds what the earlier did.
+
+**Cause.** Both look at what is published, and then write with no claim. `Session::appender` makes a missing file by a plain append. `_place_to_make` looks again only at a name that seems taken.
+
+**Fix.** Open. Pass the mount's token.
+
+**Test.** The case of this name, expected to fail.
