@@ -115,7 +115,8 @@ other_python() {
     step $venv/bin/pip install --quiet --disable-pip-version-check $venv/plait-*.whl "fsspec==$oldest" \
         --requirement <(grep -E '^(dask|pandas|pyarrow|pytest|zarr)' tests/requirements.txt)
     check $venv/bin/pytest --numprocesses "$1" --dist worksteal \
-        tests/test_{fsspec,fsspec_safety,processes,python_files,unsaved_files}.py
+        tests/test_{fsspec,fsspec_{caches,errors,safety,transactions},processes,unsaved_files}.py \
+        tests/test_python_{appends,files,leases,saving,saving_threads}.py
 }
 
 case "${1:-all}" in

@@ -14,8 +14,8 @@ import pyarrow.parquet as pq
 import pytest
 import zarr
 from fsspec.tests import abstract
+from fsspec_files import needs_pandas
 from harness import PATIENCE, noise
-from test_fsspec_safety import needs_pandas
 
 
 @pytest.fixture

@@ -16,8 +16,8 @@ import pytest
 import soundfile
 import tifffile
 import xarray
+from fsspec_files import OLD, fs, name  # noqa: F401
 from harness import noise
-from test_fsspec_safety import OLD, fs, name  # noqa: F401
 
 # ruff: noqa: F811
 

@@ -19,8 +19,8 @@ from pathlib import Path
 import fsspec
 import plait
 import pytest
+from fsspec_files import OLD, OPENERS, fs, name, plain, write  # noqa: F401
 from harness import PATIENCE, eventually, noise
-from test_fsspec_safety import OLD, OPENERS, fs, name, plain, write  # noqa: F401
 
 # ruff: noqa: F811
 

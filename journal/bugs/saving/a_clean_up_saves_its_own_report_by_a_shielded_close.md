@@ -10,4 +10,4 @@
 
 **Still open.** If the handler has another task open the file, it seems only to have written a footer, and the close raises. Release 0.7.0 saved that file, and [the halves](a_close_in_a_task_that_a_finally_awaits_saves_nothing.md) too. A task does not know which one made it.
 
-**Test.** The test of this name in `tests/test_python_files.py`. What is open has `a_clean_up_saves_a_report_that_a_task_has_opened`, expected to fail.
+**Test.** The test of this name in `tests/test_python_saving_threads.py`. What is open has `a_clean_up_saves_a_report_that_a_task_has_opened`, expected to fail.

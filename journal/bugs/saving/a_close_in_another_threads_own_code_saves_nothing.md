@@ -18,4 +18,4 @@ One program queues a whole file, and then fails. Another fails, and queues half 
 ended when the worker wakes, the file has seen the same calls, and the process is in the same state. Refusing both would refuse
 every good close on such a thread. So for AnyIO, Trio and bare threads, only the look-up takes the exception along.
 
-**Test.** `test_a_close_in_another_threads_own_code_saves_nothing` and the two after it in `tests/test_python_files.py`.
+**Test.** `test_a_close_in_another_threads_own_code_saves_nothing` and the two after it in `tests/test_python_saving_threads.py`.

@@ -19,4 +19,4 @@ writes' would have refused all good `to_thread` writes. A close that the other t
 [a fix of its own](a_close_in_another_threads_own_code_saves_nothing.md). So has
 [a destructor that runs as a function returns](a_compressed_arrow_stream_that_a_crash_drops_leaves_the_old_file.md).
 
-**Test.** The case of this name with its variant `hard`, and `tests/test_python_files.py`.
+**Test.** The case of this name with its variant `hard`, and `tests/test_python_saving.py`.

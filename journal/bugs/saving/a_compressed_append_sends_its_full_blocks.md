@@ -8,4 +8,4 @@
 
 **Fix.** They are sent at once again. If that is refused they are kept, and the next call raises. It costs nothing.
 
-**Test.** The test of this name in `tests/test_python_files.py`.
+**Test.** The test of this name in `tests/test_python_appends.py`.

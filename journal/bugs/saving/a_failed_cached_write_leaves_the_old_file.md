@@ -9,4 +9,4 @@
 **Fix.** The cache's files on Plait are saved on close as Plait's own are, and every upload goes through their `commit`. A local
 copy that was not uploaded is removed, so reads through the cache do not show it.
 
-**Test.** The case of this name, and the tests of caches in `tests/test_python_files.py`.
+**Test.** The case of this name, and the tests of caches in `tests/test_fsspec_transactions.py`.

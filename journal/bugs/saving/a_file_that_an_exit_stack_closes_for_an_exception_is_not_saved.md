@@ -11,4 +11,4 @@ of `__exit__`.
 **Fix.** A close below a stack's exit goes by the stack's exception, which it reads from that frame. So it holds for any wrapper
 and for callbacks.
 
-**Test.** The case of this name, and `test_an_exit_stack_saves_unless_an_exception_leaves_it` in `tests/test_python_files.py`.
+**Test.** The case of this name, and `test_an_exit_stack_saves_unless_an_exception_leaves_it` in `tests/test_python_saving.py`.

@@ -10,4 +10,4 @@ But it warned, which fails the process at its exit, also when the program handle
 **Fix.** The process fails only if the handler has also written to the file, which may then be [its whole report](a_whole_report_that_a_pool_opens_in_a_finally_is_not_lost_in_silence.md).
 Sparing every file that a pool had opened was built earlier and undone, since it lost that report in silence. Either way the file now warns and is kept.
 
-**Test.** The test of this name in `tests/test_python_files.py`.
+**Test.** The test of this name in `tests/test_python_saving_threads.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** The error comes one call later.
 
-**Test.** The test of this name in `tests/test_python_files.py`.
+**Test.** The test of this name in `tests/test_python_appends.py`.

@@ -11,4 +11,4 @@ no other sign. Only `weakref.finalize` has a frame to know it by.
 **Fix.** A compiled callback of the collector notes which frame each collection interrupts. A close from any frame above that one comes from code that the
 collector has called, and is meant, unless that code is itself a `close` or a `__del__`. The special case for `weakref.finalize` is deleted.
 
-**Test.** The test of this name in `tests/test_python_files.py`.
+**Test.** The test of this name in `tests/test_python_saving.py`.

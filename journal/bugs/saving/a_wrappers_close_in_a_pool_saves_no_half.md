@@ -8,4 +8,4 @@
 
 **Fix.** The pool's `submit` looks at what it is given. It costs nothing outside handlers.
 
-**Test.** The test of this name in `tests/test_python_files.py`.
+**Test.** The test of this name in `tests/test_python_saving_threads.py`.
