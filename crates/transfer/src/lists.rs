@@ -94,7 +94,7 @@ async fn release_after<T>(claim: Claim, outcome: Result<T>) -> Result<T> {
 }
 
 /// Whether one name of a list can be the cause.
-fn is_refusal(error: &Error) -> bool {
+pub(crate) fn is_refusal(error: &Error) -> bool {
     matches!(error, Error::IsDirectory(_) | Error::Exists(_) | Error::Invalid(_)) || error.leads_nowhere()
 }
 

@@ -6,15 +6,20 @@ use std::sync::Mutex;
 
 use futures::Stream;
 use plait_client::{
-    Attrs, Bytes, Error, Hold, Kind, Last, Path, Pending, Place, Prepared, Purpose, Session, Stat, Upload,
-    Write,
+    Attrs, Bytes, Claim, Error, Hold, Kind, Last, Path, Pending, Place, Prepared, Purpose, Session, Stat,
+    Upload, Write,
 };
 use plait_model::change::{meta_bytes, meta_shares};
 use plait_model::{Change, limits};
+use tokio::sync::Semaphore;
 
 use crate::extras::{self, Source};
+use crate::lists::is_refusal;
 use crate::symlinks::{self, Symlink};
 use crate::{Compare, Options, Progress, Result, compare};
+
+/// How many locks a copy has or asks for at a time. With thousands each, a few copies overload a small site.
+const LOCKS: usize = 128;
 
 /// A file that may have its path.
 pub struct Admitted {
@@ -47,6 +52,7 @@ pub struct Merge<'a> {
     dir_times: Mutex<Vec<(Path, Option<i64>)>>,
     postponed: Mutex<Vec<(Path, Attrs, Bytes)>>,
     is_rollback: bool,
+    locks: Semaphore,
 }
 
 impl<'a> Merge<'a> {
@@ -79,6 +85,7 @@ impl<'a> Merge<'a> {
             dir_times: Mutex::default(),
             postponed: Mutex::default(),
             is_rollback: options.is_rollback,
+            locks: Semaphore::new(LOCKS),
         })
     }
 
@@ -185,24 +192,55 @@ impl<'a> Merge<'a> {
         if self.is_rollback { attrs } else { place.narrow(attrs) }
     }
 
-    /// Queues admitted files, and waits for their acknowledgements. It claims no paths, since so many locks overload a site.
+    /// Puts files under a claim of their paths, by what has those now.
     pub async fn put_small(&self, files: Vec<Small>, progress: &Progress) -> Result<()> {
-        let mut queued = Vec::with_capacity(files.len());
-        for Small { path, attrs, data, prepared } in files {
-            let len = data.len();
-            let pending = if meta_bytes(&attrs.meta) > limits::META {
-                let mut upload = self.session.upload();
-                upload.write(data).await?;
-                upload.commit_replica(&path, attrs, false).await?
-            } else {
-                self.session.start_prepared(path, Write::Put(attrs), prepared).await?
-            };
-            queued.push((len, pending));
-        }
-        for (len, pending) in queued {
-            progress.settle(pending.await.map(|()| progress.add_bytes(len)).map_err(Into::into))?;
+        let mut groups = vec![files];
+        while let Some(mut files) = groups.pop().filter(|files| !files.is_empty()) {
+            let wanted =
+                Vec::from_iter(files.iter().map(|it| (it.path.as_bytes(), Purpose::Link, Hold::Shared)));
+            let locks = Session::locks_for(&wanted);
+            if locks > LOCKS && files.len() > 1 {
+                groups.extend([files.split_off(files.len() / 2), files]);
+                continue;
+            }
+            let _room = self.locks.acquire_many(locks.min(LOCKS) as u32).await.expect("it is never closed");
+            match self.session.claim_places(&wanted).await {
+                Err(error) if is_refusal(&error) && files.len() > 1 => {
+                    groups.extend([files.split_off(files.len() / 2), files])
+                }
+                Err(error) if files.len() > 1 => return Err(error.into()),
+                Err(error) => progress.settle(Err(error.into()))?,
+                Ok((claim, places)) => {
+                    for outcome in Claim::during(Some(claim), self.put_at(files, places)).await? {
+                        progress.settle(outcome.map(|len| progress.add_bytes(len)).map_err(Into::into))?;
+                    }
+                }
+            }
         }
         Ok(())
+    }
+
+    /// Queues them all, and then gives each one's size once it is acknowledged.
+    async fn put_at(
+        &self,
+        files: Vec<Small>,
+        places: Vec<Place>,
+    ) -> plait_client::Result<Vec<plait_client::Result<usize>>> {
+        let mut queued = Vec::with_capacity(files.len());
+        for (Small { path, attrs, data, prepared }, place) in files.into_iter().zip(places) {
+            let (attrs, len) = (self.attrs_at(&place, attrs), data.len());
+            let pending = if place.path != path {
+                Err(below_no_dir(&path))
+            } else if meta_bytes(&attrs.meta) > limits::META {
+                let mut upload = self.session.upload();
+                upload.write(data).await?;
+                Ok(upload.commit_replica(&path, attrs, false).await?)
+            } else {
+                Ok(self.session.start_prepared(path, Write::Put(attrs), prepared).await?)
+            };
+            queued.push(async move { pending?.await.map(|()| len) });
+        }
+        Ok(futures::future::join_all(queued).await)
     }
 
     /// Commits a file that was long on its way, by what has its path now.

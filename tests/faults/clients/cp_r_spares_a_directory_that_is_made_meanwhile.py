@@ -1,4 +1,3 @@
-# xfail sometimes
 """A tree of small files is uploaded while other sessions make directories with the same names. For each name one of the
 two must fail: a `mkdir` that has succeeded leaves a directory. In the control the directories are made first."""
 

@@ -26,15 +26,15 @@ async fn new_dirs(view: &Reader, places: &[Place], purposes: &[Purpose]) -> Resu
     Ok(dirs.into_iter().zip(found).filter(|(_, stat)| stat.is_none()).map(|(dir, _)| dir).collect())
 }
 
-/// How many locks of one kind a claim of these names may take, unless there are links.
-fn locks_for(wanted: &[Wanted<'_>]) -> usize {
-    wanted.iter().flat_map(|&(name, ..)| ancestors(name).chain([name])).collect::<BTreeSet<_>>().len()
-}
-
 impl Session {
+    /// How many locks of one kind a claim of these names may take, unless there are links.
+    pub fn locks_for(wanted: &[Wanted<'_>]) -> usize {
+        wanted.iter().flat_map(|&(name, ..)| ancestors(name).chain([name])).collect::<BTreeSet<_>>().len()
+    }
+
     /// Whether the names are few enough for [`Self::claim_places`].
     pub fn can_claim_at_once(wanted: &[Wanted<'_>]) -> bool {
-        locks_for(wanted) <= BulkLocks::MOST
+        Self::locks_for(wanted) <= BulkLocks::MOST
     }
 
     /// Like [`Self::places`], under a claim of the paths. It also claims each directory that the writes would make, so that
@@ -50,7 +50,7 @@ impl Session {
             )));
         }
         let budget =
-            if wanted.len() > 1 { Some(self.0.trees.bulk.take(locks_for(wanted)).await) } else { None };
+            if wanted.len() > 1 { Some(self.0.trees.bulk.take(Self::locks_for(wanted)).await) } else { None };
         self.await_abandoned().await?;
         // Only a look tells what to claim. The first guess is that there is no link, and that the directories exist.
         let (mut paths, mut dirs) =
