@@ -442,7 +442,7 @@ impl Session {
 
     /// Like [`Self::start`], for a change without data: a delete, a truncation or new attributes.
     pub async fn start_change(&self, path: impl AsRef<[u8]>, change: Change) -> Result<Pending> {
-        if change == Change::Delete && late::hash_in(path.as_ref()).is_some() {
+        if change.is_delete() && late::hash_in(path.as_ref()).is_some() {
             return self.start_deleting_late(Path::file(path)?).await;
         }
         self.queue(draft(path, change, None)?).await
@@ -545,6 +545,11 @@ impl Session {
     /// Deletes the file or empty-directory record at `path`, if there is one, and nothing below it.
     pub async fn delete(&self, path: impl AsRef<[u8]>) -> Result<()> {
         self.awaited().start_change(path, Change::Delete).await?.await
+    }
+
+    /// Like [`Self::delete`], but it spares a directory, also one that the site has not seen.
+    pub async fn delete_file(&self, path: impl AsRef<[u8]>) -> Result<()> {
+        self.awaited().start_change(path, Change::DeleteFile).await?.await
     }
 
     /// Makes a directory that exists even while it is empty, unless another kind of file has the path.

@@ -79,7 +79,7 @@ impl Mask {
     }
 }
 
-/// Whether nothing older than this change matters.
+/// Whether nothing older than this change matters, apart from a directory that it [spares](Record::spares_directory).
 pub fn resets(change: &Change) -> bool {
     matches!(change, Change::Put { .. } | Change::Delete)
 }
@@ -145,7 +145,7 @@ impl Shape {
             Change::Rewrite => (0, 0, 0, true),
             Change::SetAttrs { .. } | Change::MovedAway(_) => return None,
             Change::ToFile { .. } | Change::RewriteAs { .. } | Change::SetDir { .. } => return None,
-            Change::Unsaved(_) | Change::Dismiss(_) => return None,
+            Change::Unsaved(_) | Change::Dismiss(_) | Change::DeleteFile => return None,
             Change::PutInParts { .. } | Change::DepartedInParts { .. } => return None,
             Change::Departed(_) | Change::DepartedWith { .. } => return None,
         };

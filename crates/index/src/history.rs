@@ -48,7 +48,7 @@ struct Descent {
     /// Whether it ended at the top of a summary, which it continues.
     resumes: bool,
     newest: Option<OrderKey>,
-    /// Or the last void truncation, write that keeps a rename from being undone, or record that may tell of a repair.
+    /// Or the last void truncation, delete of only a file, write that keeps a rename from being undone, or record that may tell of a repair.
     /// They change the records below too.
     last_rename: Option<OrderKey>,
     /// The oldest records to apply, newest first.
@@ -70,10 +70,12 @@ impl Descent {
         let (mut found, mut truncations, mut later_change) =
             (Self::default(), Truncations::default(), LaterChange::default());
         let (mut top, mut repairs) = (summary.map(|summary| summary.top), Repairs::default());
+        // The highest delete that spares a directory.
+        let mut deleted = None;
         while let Some(row @ (key, _)) = records.peek()? {
             if Some(key) <= found.start.floor {
                 break;
-            } else if Some(key) <= top && found.last_rename.is_none() {
+            } else if Some(key) <= top && found.last_rename.is_none() && deleted.is_none() {
                 found.resumes = true;
                 break;
             } else if records.rows >= most_rows {
@@ -88,14 +90,24 @@ impl Descent {
                 if let Some(declared) =
                     record.moved_data_lost.filter(|&declared| later_change.lets_undo(declared))
                 {
-                    let (_, latest) = found.start.undone.get_or_insert((key, declared));
-                    *latest = declared.max(*latest);
+                    if deleted.is_none() {
+                        let (_, latest) = found.start.undone.get_or_insert((key, declared));
+                        *latest = declared.max(*latest);
+                    }
                     continue;
                 }
                 later_change.pass(&record);
                 found.start.mask.add(key, moved);
                 found.start.floor = found.start.mask.through;
             } else if !found.start.mask.hides(key) {
+                if record.spares_directory && deleted.is_none() {
+                    deleted = Some(key);
+                    found.start.positions.extend(record.positions());
+                } else if deleted.is_some() && !record.may_be_spared() {
+                    found.start.positions.extend(record.positions());
+                    found.last_rename = found.last_rename.max(deleted);
+                    break;
+                }
                 later_change.pass(&record);
                 let undone = summary.and_then(|summary| summary.version.undone);
                 if undone.is_some_and(|(_, declared)| !later_change.lets_undo(declared))
@@ -107,7 +119,10 @@ impl Descent {
                 if fold::resets(&record.change) && record.undated_loss.is_some() {
                     found.last_rename = found.newest;
                 }
-                if fold::resets(&record.change) && (!record.is_metadata_only || repairs.uphold(&record)) {
+                if fold::resets(&record.change)
+                    && !record.spares_directory
+                    && (!record.is_metadata_only || repairs.uphold(&record))
+                {
                     found.start.floor = Some(key);
                 }
                 if truncations.pass(&record, summary.map(|summary| &*summary.version)) {
@@ -119,6 +134,8 @@ impl Descent {
         if records.rows > most_rows {
             return Ok(None);
         }
+        found.start.spares_directory = deleted > found.start.floor;
+        found.start.floor = found.start.floor.max(deleted);
         found.start.emptied = truncations.into_void(&found.start);
         found.last_rename = found.last_rename.max(found.start.emptied.first().map(|emptying| emptying.key));
         Ok(Some(found))
@@ -233,7 +250,8 @@ impl Reader<'_> {
             }
             made.push(Summary { version, top, unfolded: unfolded.clone() });
         };
-        let (newest, last_rename) = (descent.newest, descent.last_rename);
+        let deleted = descent.start.floor.filter(|_| descent.start.spares_directory);
+        let (newest, last_rename) = (descent.newest, descent.last_rename.max(deleted));
         let version = Arc::new(self.ascend(name, descent, |version, key, left| {
             // A summary below a rename would carry the rename's mask without its key.
             if left.is_power_of_two() && left >= self.tuning.hot_rows && Some(key) > last_rename {

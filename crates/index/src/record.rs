@@ -16,7 +16,9 @@ use plait_model::lost::vacant;
 use plait_model::ranges::LaneRanges;
 use plait_model::stored;
 use plait_model::topology::Lost;
-use plait_model::{Block, Change, Cut, Offset, OrderKey, Piece, Position, SiteId, Time, View, late, limits};
+use plait_model::{
+    Block, Change, Cut, Kind, Offset, OrderKey, Piece, Position, SiteId, Time, View, late, limits,
+};
 use rustc_hash::FxHashMap;
 
 use crate::absent::Absent;
@@ -95,6 +97,8 @@ pub struct Record {
     pub mode: Option<u16>,
     /// The mode and the metadata of a [`Change::SetDir`].
     pub dir_attrs: Option<Box<(Option<u16>, MetaChanges)>>,
+    /// It is a [`Change::DeleteFile`].
+    pub spares_directory: bool,
     /// What a rename names at the new path.
     pub moved_data: Option<Box<MovedData>>,
     /// See [`Change::parts`].
@@ -133,6 +137,7 @@ impl Record {
         });
         let (truncates_to_zero, old_truncation) = (change.truncates_to_zero(), OldTruncation::of(&change));
         let rewrites_open_file = change.rewrites_open_file();
+        let spares_directory = matches!(change, Change::DeleteFile);
         let mode = if let Change::RewriteAs { mode } = change { Some(mode) } else { None };
         let dir_attrs = match &change {
             Change::SetDir { mode, meta, .. } => Some(Box::new((*mode, meta.clone()))),
@@ -157,6 +162,7 @@ impl Record {
             old_truncation,
             mode,
             dir_attrs,
+            spares_directory,
             moved_data,
             parts,
             moved_data_lost: None,
@@ -217,6 +223,15 @@ impl Record {
             && self
                 .positions()
                 .any(|position| reaches(position, position.log) || reaches(position, EVERY_LOG))
+    }
+
+    /// Whether it still applies under a [`Change::DeleteFile`], if all the records between them do.
+    pub fn may_be_spared(&self) -> bool {
+        match &self.change {
+            Change::EnsureDir { .. } | Change::SetAttrs { .. } => true,
+            Change::Put { attrs, pieces } => attrs.kind == Kind::Directory && pieces.is_empty(),
+            _ => self.spares_directory,
+        }
     }
 
     /// How many bytes the operation carries.

@@ -100,7 +100,7 @@ impl Ladder {
     fn note(&mut self, arrivals: Vec<(OrderKey, Position)>) {
         for rung in &mut self.rungs {
             for &(key, position) in &arrivals {
-                if key <= rung.top && Some(key) >= rung.version.floor {
+                if key <= rung.top && (Some(key) >= rung.version.floor || rung.version.spares_directory) {
                     rung.unfolded.add(position);
                 }
             }

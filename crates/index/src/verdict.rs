@@ -53,6 +53,8 @@ struct Descent {
     /// Likewise the bytes in which patches stand for a block.
     patched: BTreeMap<(OrderKey, Block), Ranges>,
     later_change: LaterChange,
+    /// A [`Change::DeleteFile`] lies above. It frees all bytes, but the records still decide whether a directory is left.
+    is_deleted: bool,
     /// What renames take that may yet be undone, because the site lacks some of their moved data.
     leaving: Mask,
     /// The parts that it lacks. Only the new path keeps those named, or no delete there could end the lack.
@@ -90,7 +92,9 @@ impl Descent {
             _ => {}
         }
         let is_rename = matches!(change, Change::MovedAway(_));
-        let applies = Some(*key) > self.base && (is_rename || !self.mask.hides(*key));
+        let applies = Some(*key) > self.base
+            && (is_rename || !self.mask.hides(*key))
+            && !(self.is_deleted && record.spares_directory);
         let mut decides = 0..0;
         // A declaration that is still to come is later than all that the floor has.
         let is_metadata_only = record.is_metadata_only
@@ -120,6 +124,7 @@ impl Descent {
             }
             Change::Truncate { size } => decides = *size..u64::MAX,
             Change::Rewrite => decides = 0..u64::MAX,
+            _ if record.spares_directory => (decides, self.is_deleted) = (0..u64::MAX, true),
             _ if fold::resets(change) => self.base = Some(*key),
             _ => {}
         }
@@ -318,7 +323,9 @@ impl<'a> Judge<'a> {
         let under = self.displaced.as_mut().filter(|_| !self.is_open);
         let hash = under.and_then(|under| under.at_floor.applies(record).then_some(under.by.1));
         // The same rename may have been made twice.
-        self.is_displaced = hash.is_some() && hash != record.vacant;
+        self.is_displaced = hash.is_some()
+            && hash != record.vacant
+            && self.displaced.as_ref().is_some_and(|under| !under.at_floor.is_deleted);
         hash.is_some() || record.vacant.is_some()
     }
 

@@ -85,7 +85,9 @@ pub struct Version {
     pub state: State,
     /// No record below this key matters: it is a put or a delete, or a rename took everything up to it.
     pub floor: Option<OrderKey>,
-    /// The last put above that whose bytes are lost. A rename takes it along, whether or not it applies.
+    /// The floor is a [`Change::DeleteFile`], so the records of a directory below it do matter.
+    pub spares_directory: bool,
+    /// The last put above the floor whose bytes are lost. A rename takes it along, whether or not it applies.
     pub metadata_only_put: Option<OrderKey>,
     /// The last of those whose loss is [undated](crate::compat::repairs). Even void records above it decide whether it applies.
     pub undated_put: Option<OrderKey>,
@@ -172,6 +174,8 @@ impl Version {
         let is_astray = |born| record.is_orphan && shape.file.began != Some(born);
         record.to_file.is_some_and(|born| !shape.admits(born, &record.change, &self.mask) || is_astray(born))
             || is_overtaken(record, shape)
+            // Only a directory's records are applied below it.
+            || (record.spares_directory && shape.file.began.is_some())
             || (record.is_metadata_only && shape.is_replaced_by(&record.change) && !may_bare_a_hole())
     }
 

@@ -232,6 +232,8 @@ pub enum Change {
         mtime: Option<i64>,
         meta: MetaChanges,
     },
+    /// A [`Self::Delete`] that spares a directory, if that was made after the path's last write.
+    DeleteFile,
 }
 
 /// The changes that an open file can take.
@@ -314,6 +316,10 @@ impl Change {
         } else {
             None
         }
+    }
+
+    pub fn is_delete(&self) -> bool {
+        matches!(self, Change::Delete | Change::DeleteFile)
     }
 
     pub fn is_put(&self) -> bool {
@@ -414,6 +420,7 @@ impl Change {
             | Change::DepartedInParts { departure, .. } => (Change::MovedAway(departure.moved), None),
             Change::RewriteAs { .. } => (Change::Rewrite, None),
             Change::SetDir { mtime, .. } => (Change::EnsureDir { mtime }, None),
+            Change::DeleteFile => (Change::Delete, None),
             change => (change, None),
         }
     }
@@ -473,7 +480,7 @@ impl Change {
                 return Ok(());
             }
             Change::Rewrite | Change::RewriteAs { .. } | Change::EnsureDir { .. } => return Ok(()),
-            Change::Dismiss(_) | Change::DepartedInParts { .. } => return Ok(()),
+            Change::Dismiss(_) | Change::DepartedInParts { .. } | Change::DeleteFile => return Ok(()),
             Change::ToFile {
                 amendment: Amendment::Empty { .. } | Amendment::Clear | Amendment::StartOver { .. },
                 ..

@@ -31,6 +31,8 @@ pub enum Verb {
     DepartedInParts,
     /// And this as [`Self::EnsureDir`].
     SetDir,
+    /// And this as [`Self::Delete`].
+    DeleteFile,
 }
 
 /// The start of an [`Amendment`](crate::change::Amendment).
@@ -49,8 +51,14 @@ pub enum Amends {
 }
 
 impl Verb {
+    /// Not in its plain form.
+    pub fn as_stored(stored: &[u8]) -> Option<Self> {
+        Some(postcard::take_from_bytes(crate::stored::split(stored).1).ok()?.0)
+    }
+
     pub fn of(stored: &[u8]) -> Option<Self> {
-        Some(match postcard::take_from_bytes(crate::stored::split(stored).1).ok()?.0 {
+        Some(match Self::as_stored(stored)? {
+            Verb::DeleteFile => Verb::Delete,
             Verb::Departed | Verb::DepartedWith | Verb::DepartedInParts => Verb::MovedAway,
             Verb::PutInParts => Verb::Put,
             Verb::RewriteAs => Verb::Rewrite,

@@ -1,4 +1,3 @@
-# xfail
 """In a partition Brisk puts the key `a/`, and Arden then deletes the key `a`. That is another key, so `a/` must stay.
 In the control Arden deletes `b`."""
 

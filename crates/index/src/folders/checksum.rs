@@ -55,6 +55,7 @@ fn exists(
         if let Some(verb) = record::verb(value).filter(|verb| key::is_record(row) && decides_name(*verb)) {
             let position = key::parse_record(row)?.1;
             let counts = key::partner(row).into_iter().chain([position]).all(|it| reader.sight.has(it));
+            let verb = Verb::as_stored(&value[1..]).filter(|it| *it == Verb::DeleteFile).unwrap_or(verb);
             latest = latest.or(counts.then_some(verb));
             each.iter_mut().for_each(|each| each(position));
             if latest.is_some() && each.is_none() {
@@ -64,7 +65,7 @@ fn exists(
         cursor.advance()?;
     }
     Ok(match latest {
-        Some(Verb::MovedAway) => Some(reader.version(name)?.state.inode.is_some()),
+        Some(Verb::MovedAway | Verb::DeleteFile) => Some(reader.version(name)?.state.inode.is_some()),
         latest => latest.map(|verb| verb != Verb::Delete),
     })
 }

@@ -36,6 +36,8 @@ pub struct World {
     bias: f64,
     /// Whether those are writes at an offset instead.
     scatters: bool,
+    /// Whether some puts and deletes spare what lies below them.
+    spares: bool,
 }
 
 impl World {
@@ -43,7 +45,16 @@ impl World {
         let mut rng = StdRng::seed_from_u64(seed);
         let bias = *[0.0, 0.6, 0.9, 0.99].choose(&mut rng).unwrap();
         let scatters = rng.random_bool(0.4);
-        Self { scatters, rng, written: vec![], ends: [0; _], cuts: vec![], lost: vec![], bias }
+        Self {
+            scatters,
+            spares: seed % 4 == 2,
+            rng,
+            written: vec![],
+            ends: [0; _],
+            cuts: vec![],
+            lost: vec![],
+            bias,
+        }
     }
 
     fn pieces(&mut self) -> Vec<Piece> {
@@ -74,6 +85,7 @@ impl World {
             7 if mode.is_some() != mtime.is_some() => {
                 Change::SetDir { mode, mtime, meta: [(name, mode.map(|_| "dir".into()))].into() }
             }
+            6 | 7 if self.spares && name == "k0" => Change::DeleteFile,
             6 | 7 => Change::Delete,
             8 if name == "k0" && mode.is_none() => Change::EnsureDir { mtime },
             8 => Change::SetAttrs {
@@ -88,7 +100,7 @@ impl World {
                 let seen = self.written.iter().filter(|record| record.path == path);
                 let seen: Vec<_> =
                     seen.filter(|record| record.key.time < reach[record.key.session as usize]).collect();
-                let resets = |record: &&&Written| crate::fold::resets(&record.change);
+                let resets = |record: &&&Written| reference::resets(&record.change);
                 let through = seen.iter().filter(resets).map(|record| record.key).max();
                 let seen = seen.iter().map(|record| record.key).filter(|&key| Some(key) > through).collect();
                 Change::MovedAway(Moved { through, seen })
@@ -287,7 +299,7 @@ impl Check<'_> {
     /// Whoever has `decided_by` and all that was written before it finds the same state, even with
     /// the records that a delete or a rename hid.
     fn assert_decided(&self, path: &str, decided_by: &[Position]) {
-        let hides = |record: &Written| matches!(record.change, Change::Delete | Change::MovedAway(_));
+        let hides = |record: &Written| record.change.is_delete() || record.change.moved().is_some();
         assert_eq!(self.refold(path, decided_by, |_| false).stat, self.new[path].stat, "{path}");
         assert_eq!(
             self.refold(path, decided_by, |record| !hides(record)).stat,

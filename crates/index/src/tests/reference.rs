@@ -8,7 +8,7 @@ use plait_model::query::{Lineage, Stat};
 use plait_model::{Change, Kind, Moved, OrderKey, Position};
 
 use super::rig::{self, Byte, Written, bytes};
-use crate::fold::{digest, resets};
+use crate::fold::digest;
 
 #[derive(Default)]
 pub struct Folded {
@@ -24,6 +24,10 @@ pub struct Folded {
 
 pub fn hides(moved: &Moved, key: OrderKey) -> bool {
     Some(key) <= moved.through || moved.seen.iter().any(|seen| seen.session == key.session && key <= *seen)
+}
+
+pub fn resets(change: &Change) -> bool {
+    change.is_put() || change.is_delete()
 }
 
 pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folded {
@@ -59,8 +63,19 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             _ => false,
         })
     };
-    let mut file = Folded::default();
-    for (&key, change) in changes.iter().filter(|(key, _)| !is_moved(**key)) {
+    let staying = || changes.iter().filter(|(key, _)| !is_moved(**key));
+    let is_spared = |change: &Change| match change {
+        Change::Put { attrs, pieces } => attrs.kind == Kind::Directory && pieces.is_empty(),
+        Change::ToFile { amendment, .. } => matches!(amendment, Amendment::SetAttrs { .. }),
+        Change::EnsureDir { .. } | Change::SetDir { .. } | Change::SetAttrs { .. } => true,
+        change => matches!(change, Change::DeleteFile | Change::MovedAway(_)),
+    };
+    let mut deleted = staying().rev().skip_while(|(_, change)| ***change != Change::DeleteFile);
+    let (delete, taken) = (deleted.next(), deleted.find(|(_, change)| !is_spared(change)).map(|it| it.0));
+    let mut file = Folded { evident: Vec::from_iter(taken.and(delete).map(|it| *it.0)), ..Folded::default() };
+    for (&key, change) in
+        staying().filter(|(key, change)| Some(*key) > taken && ***change != Change::DeleteFile)
+    {
         let truncates_to_zero = change.truncates_to_zero();
         let (byte_mask, has_seen) = (change.byte_mask(), change.seen().is_some());
         let (mut change, to_file) = match change {
@@ -124,6 +139,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             | Change::PutInParts { .. }
             | Change::RewriteAs { .. }
             | Change::SetDir { .. }
+            | Change::DeleteFile
             | Change::Unsaved(_)
             | Change::Dismiss(_)
             | Change::EnsureDir { .. } => {

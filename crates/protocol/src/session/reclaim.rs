@@ -115,8 +115,9 @@ impl<W> Session<W> {
             return false;
         };
         let path = op.edits[0].path.clone();
-        let removes = matches!(op.edits[0].change, Change::Delete | Change::MovedAway(_))
-            .then(|| self.locks.claimed_at(&path));
+        let removes =
+            matches!(op.edits[0].change, Change::Delete | Change::DeleteFile | Change::MovedAway(_))
+                .then(|| self.locks.claimed_at(&path));
         self.reclaim = Some(Reclaim {
             seq: op.seq,
             path,

@@ -24,7 +24,7 @@ const CDATA: &[u8] = b"<![CDATA[";
 enum Deletion {
     Nothing,
     /// An earlier put may still be on its way, from another site or from a request that failed.
-    WhateverIsThere,
+    AnyFile,
     /// It spares what another site has put there meanwhile.
     Only(Box<Removal>),
 }
@@ -33,7 +33,7 @@ enum Deletion {
 async fn decide(view: &Reader, seen: &Seen, key: &Key, conditions: &Conditions) -> Result<Deletion> {
     let old = record_at(seen, key)?;
     if !key.is_dir && !conditions.bind_writes() {
-        return Ok(if old.is_some_and(Stat::is_dir) { Deletion::Nothing } else { Deletion::WhateverIsThere });
+        return Ok(if old.is_some_and(Stat::is_dir) { Deletion::Nothing } else { Deletion::AnyFile });
     }
     let object = bucket::find(view, key).await?;
     conditions.check(object.as_ref())?;
@@ -55,7 +55,7 @@ async fn delete(
     let write = |deletion| async move {
         match deletion {
             Deletion::Nothing => Ok(()),
-            Deletion::WhateverIsThere => Ok(writer.session.delete(&key.path).await?),
+            Deletion::AnyFile => Ok(writer.session.delete_file(&key.path).await?),
             Deletion::Only(removal) => Ok(removal.start(&writer.session).await?.await?),
         }
     };

@@ -345,7 +345,7 @@ fn bear_witness(cx: &mut Context, author: &mut Author, of: &Log, time: Time, sho
 fn check_room(cx: &Context, full_since: Option<Now>, writer: &Writer, op: &Op) -> Result<(), Refusal> {
     // Deleting or emptying a file makes room, and the rest of a change that has begun cannot be left out.
     let removes = |Edit { change, .. }: &Edit| {
-        matches!(change, Change::Delete | Change::MovedAway(_) | Change::Dismiss(_))
+        matches!(change, Change::Delete | Change::DeleteFile | Change::MovedAway(_) | Change::Dismiss(_))
             || change.truncates_to_zero()
     };
     let adds = (op.source.is_some() && (op.snapshot || op.more)) || !op.edits.iter().all(removes);
