@@ -29,7 +29,7 @@ pub struct Dismissals {
 fn question(Edit { path, change }: &Edit, is_outside: impl Fn() -> bool) -> Option<Read> {
     let group = match change {
         Change::Dismiss(dismissal) => dismissal.group,
-        Change::Delete if is_outside() => Group::Misplaced(NEVER),
+        _ if change.is_delete() && is_outside() => Group::Misplaced(NEVER),
         _ => return None,
     };
     Some(Read::History(HistoryQuery::FirstOf { path: path.clone(), group }))

@@ -85,7 +85,8 @@ pub fn is_outside(cx: &Context, container: &Container) -> bool {
 pub fn check_write(cx: &Context, container: &Container, op: &Op) -> Result<(), Refusal> {
     let topology = cx.cluster_topology();
     if is_outside(cx, container) {
-        let only_deletes = op.edits.iter().all(|it| matches!(it.change, Change::Delete | Change::Dismiss(_)));
+        let only_deletes =
+            op.edits.iter().all(|it| it.change.is_delete() || matches!(it.change, Change::Dismiss(_)));
         if op.payload.is_some() || (op.snapshot && op.source.is_some()) || !only_deletes {
             return Err(Refusal::anywhere(Error::Denied(elsewhere(cx, container))));
         }

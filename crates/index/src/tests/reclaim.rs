@@ -62,7 +62,7 @@ fn write_at(offset: u64, id: u64, len: u32) -> Change {
 
 #[test]
 fn a_files_last_gains_are_given_until_the_floor_may_have_its_end() {
-    for end in [put(Vec::new()), Change::Delete, Change::Truncate { size: 0 }] {
+    for end in [put(Vec::new()), Change::Delete, Change::DeleteFile, Change::Truncate { size: 0 }] {
         let mut script = Script::new(Replica::in_memory());
         script.write(0, 1, "f", put(vec![data(100, 4)]));
         let since = script.cut.clone();
@@ -104,6 +104,24 @@ fn a_block_is_named_until_the_floor_and_every_snapshot_have_passed_it() {
     // The tombstone stays, for a put that a paused session sends again.
     script.write(1, 3, "f", put(vec![data(400, 4)]));
     assert_eq!(script.now().blocks("f"), None);
+}
+
+#[test]
+fn a_delete_of_a_file_frees_its_bytes_and_spares_only_a_later_directory() {
+    for (made, is_spared) in [(1, false), (4, true)] {
+        let mut script = Script::new(Replica::in_memory());
+        script.write(0, 2, "f", put(vec![data(100, 4)]));
+        script.write(0, 3, "f", append(200, 4));
+        script.write(0, 5, "f", Change::DeleteFile);
+        script.write(0, 6, "f", Change::DeleteFile);
+        assert_eq!(ids(&script, &retained(&script.cut, &[])), [0; 0]);
+        assert_eq!(script.now().blocks("f"), None);
+
+        script.write(1, made, "f", Change::EnsureDir { mtime: None });
+        assert_eq!(ids(&script, &retained(&script.cut, &[])), [0; 0]);
+        let (found, _) = script.now().file("f", Detail::Stat);
+        assert_eq!(found.map(|it| it.stat.is_dir()), is_spared.then_some(true));
+    }
 }
 
 #[test]
