@@ -6,6 +6,10 @@
 
 **Cause.** Both keys are one path. A plain delete is written also where nothing shows, so that it beats an earlier put that is still on its way, and it takes any kind.
 
-**Fix.** Open. Nothing was built. Writing nothing would bring back objects that were put at one site and deleted at another just after. It takes a record that deletes all but directories. Unlike a delete, that does not end a look-up, and over 20 places in the index rely on this for pruning, followers and void writes.
+**Fix.** The delete writes a new record, `DeleteFile`. It acts as a delete everywhere, but a look-up goes on below it while it meets only a directory's records, and applies those.
+Writing nothing would bring back objects that were put at one site and deleted at another just after.
 
-**Test.** The case of this name, expected to fail.
+**Cost.** The last write below the record decides whether a directory is left. So sweeps free the bytes but keep the rows from the last put upwards, as under a rewrite: for an object, one more row than after a delete.
+`plait history` shows the delete also where it spared a directory.
+
+**Test.** The case of this name. The index's random tests compare the record with their reference, and `a_delete_of_a_file_frees_its_bytes_and_spares_only_a_later_directory` prunes under it.

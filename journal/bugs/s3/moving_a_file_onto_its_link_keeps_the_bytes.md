@@ -12,6 +12,8 @@
 
 **Failed attempts.** A key was given a false MD5 in rclone's metadata. `moveto --checksum` then copied before it deleted, but a download failed as "corrupted on transfer". An endpoint could remember the links that it has shown, but a restart or a second endpoint would then decide whether data survives. On a local disk, `rclone moveto -L --checksum` loses the file in the same way.
 
+An index of links would not settle it either. The endpoint gets the same delete from a user who removes an old run that `latest` still leads to, and refusing that would fail `aws s3 rm --recursive` on any tree with a link. This was not built.
+
 **Cost.** rclone has no MD5 for such a key.
 
 **Test.** `tests/faults/s3/moving_a_file_onto_its_link_keeps_the_bytes.py`. What is open has `rclone_moves_a_file_onto_its_link_by_checksum.py`, expected to fail.
