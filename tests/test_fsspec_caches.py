@@ -380,6 +380,30 @@ def test_one_call_reads_one_cut_through_any_layers(fs, container, kinds, monkeyp
             assert found == dict.fromkeys(names, found[a])
 
 
+@pytest.mark.parametrize("kinds", [*WHOLE, "blockcache", "dir", "dir simplecache", "filecache dir"])
+def test_a_download_through_any_layers_is_of_one_cut_and_leaves_nothing_out(
+    fs, container, kinds, tmp_path, monkeypatch
+):
+    top, prefix = stack_up(fs, kinds, container)
+    session = fs.session(container)
+    session.put_many({"odd/a": b"file", "odd/a/b": b"below"})
+    with pytest.raises(ValueError, match="both a file and a directory"):
+        top.get(f"{prefix}odd", str(tmp_path / "odd"), recursive=True)
+    change_at_each_step(fs, monkeypatch, lambda it: session.put_many({"d/a": b"%d" % it, "d/b": b"%d" % it}))
+    top.get(f"{prefix}d", str(tmp_path / "d"), recursive=True)
+    assert (tmp_path / "d/a").read_bytes() == (tmp_path / "d/b").read_bytes()
+
+
+def test_a_dir_file_system_knows_dead_links_and_versions(fs, container):
+    top, session, seen = stack_up(fs, "dir", container)[0], fs.session(container), []
+    session.symlink("nowhere", "link")
+    assert top.lexists("link") and not top.exists("link")
+    for data in b"old", b"new":
+        session.put("f", data, mtime_ns=1)
+        seen += top.ukey("f"), top.checksum("f")
+    assert len(set(seen)) == 4
+
+
 def test_files_that_are_unpacked_on_their_way_come_from_one_cut(fs, container, tmp_path, monkeypatch):
     cache = fsspec.filesystem("simplecache", fs=fs, compression="gzip")
     session, names = fs.session(container), [f"{container}/a", f"{container}/b"]

@@ -18,7 +18,6 @@ from typing import Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations import cached
-from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.utils import infer_compression
 
 from .._forks import Lock
@@ -188,9 +187,9 @@ def _cat_ranges_past_blocks(cache: Any, paths: Any, *args: Any, **options: Any) 
     return _past_blocks(cache, paths := list(paths)).cat_ranges(paths, *args, **options)
 
 
-def _cat_ranges_in_dir(fs: Any, paths: Any, *args: Any, **options: Any) -> Any:
-    """Older releases of fsspec read each range by a call of its own."""
-    return fs.fs.cat_ranges(fs._join(paths), *args, **options)
+def _get_past_cache(cache: Any, *args: Any, **options: Any) -> Any:
+    """A cache keeps no download, yet it would ask for each file by a call of its own."""
+    return cache.fs.get(*args, **options)
 
 
 def open_current(cache: Any, path: str, **options: Any) -> Any:
@@ -216,4 +215,4 @@ def guard_cached_reads() -> None:
     guard(cached.SimpleCacheFileSystem, "cat_ranges", _cat_ranges)
     guard(cached.CachingFileSystem, "cat", _cat_past_blocks)
     guard(cached.CachingFileSystem, "cat_ranges", _cat_ranges_past_blocks)
-    guard(DirFileSystem, "cat_ranges", _cat_ranges_in_dir)
+    guard(cached.CachingFileSystem, "get", _get_past_cache)

@@ -100,3 +100,23 @@ def guard_dir_transactions() -> None:
     DirFileSystem._cache = _OthersInstances(DirFileSystem._cache)
     plain = DirFileSystem.transaction_type
     DirFileSystem.transaction_type = property(lambda self: CheckedTransaction if is_ours(self) else plain)
+
+
+def guard_dir_reads() -> None:
+    """`DirFileSystem` leaves these to fsspec's general methods, in some releases or in all."""
+
+    def guard(name: str, keyword: str) -> None:
+        plainly = getattr(DirFileSystem, name)
+
+        @functools.wraps(plainly)
+        def read(self: Any, *args: Any, **options: Any) -> Any:
+            if not is_ours(self):
+                return plainly(self, *args, **options)
+            first, *rest = args or [options.pop(keyword)]
+            return getattr(self.fs, name)(self._join(first), *rest, **options)
+
+        setattr(DirFileSystem, name, read)
+
+    guard("cat_ranges", "paths")
+    for name in "lexists", "ukey", "checksum":
+        guard(name, "path")
