@@ -9,7 +9,10 @@
 **Fix.** The download is renamed where nobody can tell: the file has one name, Linux grants a write lease, which shows that nobody has it open, and its owner and attributes can be kept.
 Otherwise its space is taken first, it is overwritten without being emptied, and an interrupted copy is finished.
 
-**Still open.** A kill during that overwrite, or a full disk that copies on write, leaves a mixture. Linux has no general call that swaps the bytes of an inode at once. A copier process of its own would outlast most kills, and is not tried.
+**Still open.** A kill during that overwrite, or a full disk that copies on write, leaves a mixture. Linux has no general call that swaps the bytes of an inode at once.
+
+**Failed attempt.** A prototype left the overwrite to `dd` in a session of its own, which outlasts a kill of the program. With 256 MiB, the file was still a mixture when the program's parent learned of its death, in five runs of five.
+In all five, the copier then undid a write that the parent had made after that. So it would trade a half-written file for a lost write, and a scheduler that kills a whole job would still leave the mixture.
 
 **Cost.** A file that is overwritten has its new part written twice. One that is renamed gets a new inode number.
 
