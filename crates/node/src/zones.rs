@@ -201,7 +201,7 @@ fn adjust(process: &Process, main: &Arc<Shared>) -> Result<(), plait_store::Erro
         return Ok(());
     }
     if !main.is_restored()
-        && let Err(error) = original::mark(&process.config.data, topology.version, main.policy().digest())
+        && let Err(error) = original::mark(&process.config.data, topology.version)
     {
         tracing::debug!(%error, "cannot mark the data directory as the original");
     }

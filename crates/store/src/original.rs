@@ -2,20 +2,29 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use crate::{Error, directory, notes};
 
 const MARK: &str = "original";
-/// A second mark, so that the first is in place while this one is made anew.
-const POLICY_MARK: &str = "original-policy";
+/// A file whose size a running node keeps changing, so that a restore which skips unchanged files puts it back.
+const TIME_MARK: &str = "original-time";
+/// How far apart one write may set a file's two times. Some file systems read the clock twice.
+const ONE_WRITE_NANOS: i128 = 100_000_000;
 
 /// False for a directory that was never marked, and for a snapshot of its file system.
 pub fn is_copy(dir: &Path) -> bool {
-    [MARK, POLICY_MARK].map(|name| dir.join(name)).iter().any(|mark| {
-        fs::read(mark.with_extension("id"))
-            .is_ok_and(|stored| !notes::id_of(mark).is_ok_and(|id| stored.starts_with(&id.to_le_bytes())))
-    })
+    let mark = dir.join(MARK);
+    let is_another = fs::read(mark.with_extension("id"))
+        .is_ok_and(|stored| !notes::id_of(&mark).is_ok_and(|id| stored.starts_with(&id.to_le_bytes())));
+    is_another || fs::metadata(dir.join(TIME_MARK)).is_ok_and(|it| was_put_back(&it))
+}
+
+/// A restore can set back the time of modification, but not that of change.
+fn was_put_back(file: &fs::Metadata) -> bool {
+    let seconds = i128::from(file.ctime()) - i128::from(file.mtime());
+    seconds * 1_000_000_000 + i128::from(file.ctime_nsec() - file.mtime_nsec()) > ONE_WRITE_NANOS
 }
 
 /// Syncs every file of a directory that may be a copy. A start syncs only those that the store had yet to, and a
@@ -50,14 +59,19 @@ fn sync(path: &Path) -> io::Result<()> {
     }
 }
 
-/// Makes the directory count as the original. Each topology and each policy gets a new mark, so that a restore
-/// which skips unchanged files shows too.
-pub fn mark(dir: &Path, topology_version: u64, policy_digest: u64) -> io::Result<()> {
-    renew(dir, MARK, topology_version).and(renew(dir, POLICY_MARK, policy_digest))
+/// Makes the directory count as the original. A restore in place shows if this was called after its backup.
+pub fn mark(dir: &Path, topology_version: u64) -> io::Result<()> {
+    resize(&dir.join(TIME_MARK)).and(renew(dir, topology_version))
 }
 
-fn renew(dir: &Path, name: &str, version: u64) -> io::Result<()> {
-    let mark = dir.join(name);
+/// `rsync` compares sizes, but times only by whole seconds.
+fn resize(path: &Path) -> io::Result<()> {
+    let file = File::options().append(true).create(true).open(path)?;
+    file.set_len((file.metadata()?.len() + 1) % 1024)
+}
+
+fn renew(dir: &Path, version: u64) -> io::Result<()> {
+    let mark = dir.join(MARK);
     let (file, draft) = (mark.with_extension("id"), mark.with_extension("new"));
     let contents = || notes::id_of(&mark).map(|id| [id, version].map(u64::to_le_bytes).concat());
     if matches!((fs::read(&file), contents()), (Ok(stored), Ok(due)) if stored == due) {
@@ -79,7 +93,7 @@ mod tests {
     fn a_copy_shows_until_it_is_marked_and_so_does_a_restore_in_place() {
         let [first, second] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let (original, copy) = (first.path(), second.path());
-        mark(original, 1, 0).unwrap();
+        mark(original, 1).unwrap();
         assert!(!is_copy(original) && !is_copy(copy));
         for name in ["original", "original.id"] {
             fs::copy(original.join(name), copy.join(name)).unwrap();
@@ -88,9 +102,20 @@ mod tests {
 
         // The link keeps the old inode's number from being used again within one tick of the clock.
         fs::hard_link(original.join(MARK), original.join("link")).unwrap();
-        mark(original, 2, 0).unwrap();
+        mark(original, 2).unwrap();
         fs::copy(copy.join("original.id"), original.join("original.id")).unwrap();
-        mark(copy, 1, 0).unwrap();
+        mark(copy, 1).unwrap();
         assert!(is_copy(original) && !is_copy(copy));
+    }
+
+    #[test]
+    fn a_restore_of_only_the_changed_files_shows() {
+        let dir = tempfile::tempdir().unwrap();
+        mark(dir.path(), 1).unwrap();
+        let backed_up = std::time::SystemTime::now() - std::time::Duration::from_secs(60);
+        File::create(dir.path().join(TIME_MARK)).unwrap().set_modified(backed_up).unwrap();
+        assert!(is_copy(dir.path()));
+        mark(dir.path(), 1).unwrap();
+        assert!(!is_copy(dir.path()));
     }
 }

@@ -11,4 +11,6 @@ original disks (docs/recovery.md). The known issues name only a snapshot, or a b
 **Cause.** `rsync` skips `original` and `original-policy`, since their sizes and mtimes are unchanged. `original::mark` renews them only for a new topology or policy.
 So the disk passes for an original, and [the rule for copies](../views/a_restored_node_beside_a_dead_one_denied_a_file.md) does not apply. By reading, neither does the tail recovery's rule for a backup's terms.
 
+**Fix.** The same as for [an old version after such a restore](../operator/a_node_restored_by_rsync_counts_for_nothing.md).
+
 **Test.** The case of this name.

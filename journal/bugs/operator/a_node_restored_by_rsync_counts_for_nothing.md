@@ -12,4 +12,9 @@ and a copy counts for nothing beside disks that are none (docs/recovery.md).
 So the disk counts in `Quorum::has_every_cut`. By reading, the other rules for copies are off too: `weigh_vouch` takes a vouch for a disk that lacks bytes, and `tails::answer` trusts old terms.
 The manual asks for `touch DATA/original` only after the rollback of a snapshot.
 
+**Fix.** A node changes the size of `original-time` when it starts, with each topology and policy, and every 5 s. So `rsync` puts that file back, which leaves its time of change later than its time of modification.
+Making the first mark anew that often would take three syncs each time, and a crash between them would leave no mark.
+
+**Cost.** One change of an inode every 5 s, with no sync. A backup from a node's last 5 s of running still passes for current.
+
 **Test.** The case of this name.

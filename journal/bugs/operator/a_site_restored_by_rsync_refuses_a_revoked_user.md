@@ -13,8 +13,6 @@ which brings it the revocations (docs/recovery.md). A node refuses revoked crede
 crates/store/src/original.rs makes a new mark only for a new version of the topology. A revocation, a quota or a clearing of history changes no topology.
 So after such a restore every rule that asks `is_restored` takes the disks for current.
 
-**Fix.** A second mark, `original-policy`, is made anew whenever the policy changes. Renewing the first that often would leave a backup that is taken meanwhile with no mark.
-
-**Cost.** A few syncs for each change of the policy. The mark follows the change by those syncs, so a node that is killed in between, and restored before it runs again, still misses the restore.
+**Fix.** A running node [keeps changing a second mark](a_node_restored_by_rsync_counts_for_nothing.md). The first attempt renewed that only for a new policy, and so missed every other restore in place.
 
 **Test.** The case of this name.

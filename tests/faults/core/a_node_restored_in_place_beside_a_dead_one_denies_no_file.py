@@ -1,4 +1,3 @@
-# xfail sometimes
 """Two nodes of three publish a file while the third is down. One of the two dies, and the other is restored from a backup in place, by
 `rsync -a --delete`. It and the third must not say that the file does not exist. With `control`, the data directory is deleted before the
 same `rsync`."""
