@@ -225,18 +225,25 @@ impl Session {
         })
     }
 
-    /// Whether the entry is its own user's or of an unknown one, or it has an administrator's credentials.
+    /// Whether that gives up only writes of its own user or of an unknown one, or it has an administrator's credentials.
     pub fn may_dismiss(&self, write: &LostWrite) -> bool {
-        match (self.0.config.get().map(|config| config.identity.peer()), &write.user) {
-            (Some(Peer::Client { principal, admin: false }), Some(user)) => principal == user,
-            _ => true,
+        self.other_owner(write).is_none()
+    }
+
+    fn other_owner<'a>(&self, write: &'a LostWrite) -> Option<&'a String> {
+        let Peer::Client { principal, admin: false } = self.0.config.get()?.identity.peer() else {
+            return None;
+        };
+        match &write.misplaced {
+            Some(Misplaced::Snapshot(users)) => users.iter().find(|user| *user != principal),
+            _ => write.user.as_ref().filter(|user| *user != principal),
         }
     }
 
     /// Takes them off the list at every site, but for writes that are later than their ids. The bytes of unsaved files and
     /// void writes are then freed. It dismisses none unless it [may](Self::may_dismiss) dismiss all.
     pub async fn dismiss(&self, writes: &[LostWrite]) -> Result<()> {
-        if let Some(LostWrite { id, user: Some(user), .. }) = writes.iter().find(|it| !self.may_dismiss(it)) {
+        if let Some((id, user)) = writes.iter().find_map(|it| Some((it.id, self.other_owner(it)?))) {
             return Err(Error::Denied(format!("only {user} or an administrator may dismiss {id}")));
         }
         if let Some(config) =
@@ -261,7 +268,7 @@ impl Session {
             {
                 oldest.await?;
             }
-            if misplaced == &Some(Misplaced::Snapshot) {
+            if matches!(misplaced, Some(Misplaced::Snapshot(_))) {
                 let edits = vec![Edit { path: record.clone(), change: Change::Delete }];
                 queued.push_back(self.queue(Draft { edits, snapshot: true, ..Draft::default() }).await?);
                 continue;

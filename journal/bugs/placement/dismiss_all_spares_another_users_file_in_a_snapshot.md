@@ -10,4 +10,8 @@ Kim ran `plait lost --dismiss-all`, which said "left 2 of other users". But Lee'
 **Cause.** `Entries::next_page` in crates/client/src/lost/misplaced/entries.rs gives a snapshot's entry no user, so `may_dismiss` is true for everyone. Dismissing it deletes the snapshot, with all files that only it keeps.
 `Dismissals::decide` checks no operation on a snapshot either. Naming the snapshot's creator would not be enough, since its files may be other users'.
 
+**Fix.** A snapshot's entry belongs to the users of all listed files that it keeps. Nodes do not check that, since any writer may delete a snapshot on purpose.
+
+**Cost.** Only an administrator can dismiss a snapshot while it keeps several users' listed files.
+
 **Test.** The case of this name.

@@ -1,4 +1,3 @@
-# xfail
 """Brisk is cut off. There Lee puts a file, takes a snapshot and deletes the file, and Kim puts a file of her own. Brisk is taken
 away with `--force`. Kim's `plait lost --dismiss-all` must leave Lee's file listed. In the control Lee does not delete his file."""
 

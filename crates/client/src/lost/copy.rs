@@ -115,7 +115,7 @@ impl LostWrites {
                 Misplaced::Kept(view) => {
                     Reader::kept(lost.session(), view.clone()).download(&write.path, 0, None).await?
                 }
-                Misplaced::Delete | Misplaced::Snapshot => {
+                Misplaced::Delete | Misplaced::Snapshot(_) => {
                     let stat = Stat::implicit_dir(write.path.clone());
                     Download { stat, chunks: stream::empty().boxed() }
                 }

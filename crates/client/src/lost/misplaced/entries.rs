@@ -22,7 +22,8 @@ pub enum Misplaced {
     Delete,
     /// A file that only the snapshot with this view, or another, still has.
     Kept(View),
-    Snapshot,
+    /// With the users of the listed files that it keeps.
+    Snapshot(BTreeSet<String>),
 }
 
 enum Stage {
@@ -32,7 +33,7 @@ enum Stage {
     },
     Snapshots,
     /// A snapshot comes after its files, since dismissing it gives them up.
-    Kept(Snapshot, Listing),
+    Kept(Snapshot, Listing, BTreeSet<String>),
 }
 
 pub struct Entries {
@@ -77,17 +78,19 @@ impl Entries {
                 Stage::Snapshots => {
                     let Some(snapshot) = self.snapshots.pop() else { break };
                     let reader = Reader::kept(source.reader.session(), snapshot.cut.clone().into());
-                    self.stage = Stage::Kept(snapshot, reader.list("", true)?);
+                    self.stage = Stage::Kept(snapshot, reader.list("", true)?, BTreeSet::new());
                 }
-                Stage::Kept(snapshot, files) => match files.next().await? {
-                    Some(stat) => page.extend(
-                        source.kept(snapshot, stat).await?.filter(|it| self.kept.insert(it.id.group)),
-                    ),
+                Stage::Kept(snapshot, files, users) => match files.next().await? {
+                    Some(stat) => {
+                        let file = source.kept(snapshot, stat).await?;
+                        users.extend(file.iter().filter_map(|it| it.user.clone()));
+                        page.extend(file.filter(|it| self.kept.insert(it.id.group)));
+                    }
                     None => {
                         let entry = source.entry(
                             &snapshot.record,
                             snapshot.created,
-                            Misplaced::Snapshot,
+                            Misplaced::Snapshot(std::mem::take(users)),
                             Form::Snapshot,
                         );
                         page.push(LostWrite { path: Path::file(&snapshot.name)?, ..entry });
