@@ -51,7 +51,16 @@ test_rust() {
 }
 
 planted_bugs() {
-    check crates/sim/plant.py --sample
+    check crates/sim/plant.py --sample "$@"
+}
+
+# These have no time limits, and take a quarter of the cores.
+patient_checks() {
+    local share
+    share=$(workers 4 1 8)
+    export CARGO_BUILD_JOBS=$share
+    lint_rust
+    planted_bugs --threads "$share"
 }
 
 install_python_tools() {
@@ -124,10 +133,9 @@ case "${1:-all}" in
         beside install_python_tools test_rust
         build
         lint_python
-        beside lint_rust end_to_end
+        beside patient_checks end_to_end
         light_cases
         heavy_cases
-        planted_bugs
         ;;
     quick)
         install_nextest
