@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the operator's tools.
 
-**How it showed.** A site of three nodes was taken away from a container, without `--force`, while one node was down. That node returned. Then another got an empty disk, or the site grew by a node.
+**How it showed.** A site of three nodes was taken away from a container, without `--force`, while one node was down. That node returned. Then another got an empty disk, or the site grew by a node. An upgrade from 0.12.0 is enough too, since that release left no note.
 From then on `plait lost` there failed as unavailable, also after the site was added to the container again, and its table did not show an unsaved file. `drain --wait` of another node timed out
 on bytes that were "short of copies" in the old copies, and `remove` refused it. Only `place --delete-old-copies` is left. A node that restarts on its own disk does no harm.
 
