@@ -508,3 +508,15 @@ def test_an_open_file_can_be_linked_while_it_has_a_name_that_its_mount_has_not_s
         (two / "a").unlink()
         os.link(f"/proc/self/fd/{file}", "c", dst_dir_fd=top)
     assert (one / "c").read_text() == "data"
+
+
+def test_a_truncation_reaches_a_name_that_the_mount_has_emptied_without_looking_it_up(mount, arden):
+    one, two = mount(), mount()
+    (two / "d").mkdir()
+    (two / "a").write_text("first")
+    os.link(two / "a", two / "d/a")
+    with opened(one / "d/a", os.O_WRONLY | os.O_TRUNC | os.O_APPEND):
+        (two / "a").write_text("second")
+        os.truncate(one / "d/a", 3)
+        arden.wait_for(os.getxattr(one, "user.plait.token").decode())
+        assert arden.get_many(["a", "d/a"]) == [b"sec", b"sec"]

@@ -350,7 +350,10 @@ impl Cache {
                 rewritten
             }
             Some(stat) if takes_it(&stat) => predict(path, Some(stat), edit),
-            stat => Prediction { stat, stamps_mtime: None, begins_file: false, is_unsure: true },
+            // The inode waits for a rewrite's key under each name, also one that was never looked up.
+            stat => {
+                Prediction { stat, stamps_mtime: None, begins_file: *edit == Edit::Rewrite, is_unsure: true }
+            }
         }
     }
 
