@@ -169,11 +169,13 @@ def play(rng, pool, tops, local):
                 return turn
             steps, state = list(zip(numbers, calls, outcomes, strict=True)), state_of(witness)
             longer = [[*order, *more] for order in orders for more in orders_of(steps)]
-            orders = distinct(local, longer, state)
+            earlier, orders = orders[0], distinct(local, longer, state)
             # An unlock cannot report a refused write, so the `close` does.
             if not orders and "ESTALE" in [it.call("close") for it in programs]:
                 return turn
-            assert orders, f"no order of {steps} after {longer[0][: -len(steps)]} gives {state}"
+            assert orders, "\n".join(
+                map(str, ["after", *earlier, "no order of", *steps, "gives", *state.items()])
+            )
     assert [state_of(top) for top in tops] == [state] * len(tops)
     return turn + 1
 
