@@ -9,7 +9,7 @@ use fuser::Errno;
 use futures::future::{join_all, try_join_all};
 use plait_client::{Claim, Error, Hold, Path};
 
-use super::claims::UNUSED;
+use super::claims::{Borrowed, UNUSED};
 use crate::errors::{Result, ensure, errno, warn};
 use crate::volume::Volume;
 
@@ -19,7 +19,11 @@ const LEADS: Range<Duration> = Duration::from_micros(500)..Duration::from_millis
 
 /// It is empty for a file that needs none.
 #[derive(Default)]
-pub struct ChangeClaim(Vec<Claim>);
+pub struct ChangeClaim {
+    own: Vec<Claim>,
+    /// A new file's stands in for those.
+    creators: Option<Borrowed>,
+}
 
 impl Volume {
     /// Also brings the pinned inode up to date, and gives it all of its file's names. `empties` if that is for `O_TRUNC`.
@@ -30,10 +34,10 @@ impl Volume {
         empties: bool,
     ) -> Result<ChangeClaim> {
         while let Some(path) = self.path_of(ino)?.filter(|path| !path.is_root()) {
-            if self.has_claim(ino) {
+            if let creators @ Some(_) = self.borrow_claim(ino) {
                 self.look_to_change(ino, &path).await?;
                 self.check_linked_names(ino, empties, None).await?;
-                break;
+                return Ok(ChangeClaim { own: Vec::new(), creators });
             }
             let name = self.claim_name_of(ino, &path, hold).await?;
             let is_taken = self.look(&path, |_, found| found.is_some()).await?;
@@ -41,7 +45,7 @@ impl Volume {
             if let Some(own) = own.filter(|own| own.path == path) {
                 let links = self.session.claim_links(&own).await.map_err(errno)?;
                 self.check_linked_names(ino, empties, links.as_ref()).await?;
-                return Ok(ChangeClaim([name].into_iter().chain(links).collect()));
+                return Ok(ChangeClaim { own: [name].into_iter().chain(links).collect(), creators: None });
             } else if is_taken {
                 self.keep_for_second_try(path, hold, name);
             }
@@ -82,9 +86,9 @@ impl Volume {
     pub(in crate::volume) async fn release_changed(
         &self,
         ino: u64,
-        ChangeClaim(claims): ChangeClaim,
+        ChangeClaim { own, creators }: ChangeClaim,
     ) -> Result<()> {
-        if claims.is_empty() {
+        if own.is_empty() && creators.is_none() {
             return Ok(());
         }
         let last = self.state.lock().writes.last();
@@ -94,7 +98,11 @@ impl Volume {
         if LEADS.contains(&lead) {
             tokio::time::sleep(lead).await;
         }
-        match join_all(claims.into_iter().map(Claim::release)).await.into_iter().collect() {
+        let released = match creators {
+            Some(claim) => claim.release().await,
+            None => join_all(own.into_iter().map(Claim::release)).await.into_iter().collect(),
+        };
+        match released {
             Err(Error::LockLost) => self.check_names_stayed(ino).await,
             released => released.map_err(errno),
         }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::{AccessFlags, Errno};
+use futures::FutureExt;
 use plait_client::{Claim, Path, Stat};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock, watch};
 
 use crate::cache::split;
 use crate::caller::Creation;
@@ -22,11 +23,31 @@ pub(super) const UNUSED: Duration = Duration::from_millis(50);
 const UNTIL_CLOSE: Duration = Duration::from_millis(2);
 
 /// The claim of a new file's name.
+#[derive(Clone)]
 pub(super) struct Kept {
     /// Ends it without more ado.
     hurry: Arc<Notify>,
-    /// Closes when it has ended.
-    ended: watch::Receiver<()>,
+    /// Locked for writing from just before its release, and for reading by each change that counts on it.
+    uses: Arc<RwLock<()>>,
+    /// How its release went. It closes once the file has been announced as well.
+    released: watch::Receiver<Option<plait_client::Result<()>>>,
+}
+
+/// Puts off the release of a new file's claim.
+pub(super) struct Borrowed {
+    kept: Kept,
+    guard: OwnedRwLockReadGuard<()>,
+}
+
+impl Borrowed {
+    /// Ends the claim, and waits to hear whether it has held.
+    pub(super) async fn release(self) -> plait_client::Result<()> {
+        let Self { mut kept, guard } = self;
+        drop(guard);
+        kept.hurry.notify_one();
+        let released = kept.released.wait_for(Option::is_some).await;
+        released.ok().and_then(|it| it.clone()).unwrap_or(Err(plait_client::Error::LockLost))
+    }
 }
 
 impl Volume {
@@ -163,17 +184,20 @@ impl Volume {
         begun: u64,
         is_exclusive: bool,
     ) {
-        let (volume, hurry, (end, ended)) = (self.clone(), Arc::new(Notify::new()), watch::channel(()));
-        self.names.claims.lock().insert(ino, Kept { hurry: hurry.clone(), ended });
+        let (volume, (end, released)) = (self.clone(), watch::channel(None));
+        let kept = Kept { hurry: Arc::default(), uses: Arc::default(), released };
+        self.names.claims.lock().insert(ino, kept.clone());
         tokio::spawn(async move {
             volume.stamped(begun).await;
-            _ = tokio::time::timeout(UNTIL_CLOSE, hurry.notified()).await;
+            _ = tokio::time::timeout(UNTIL_CLOSE, kept.hurry.notified()).await;
+            let _unused = kept.uses.write().await;
             let sent = volume.writes.progress().sent;
             let announcing = async {
                 volume.acknowledged(sent).await;
                 volume.announce_new(ino).await
             };
-            match futures::join!(claim.release(), announcing).0 {
+            let releasing = claim.release().inspect(|outcome| _ = end.send_replace(Some(outcome.clone())));
+            match futures::join!(releasing, announcing).0 {
                 Ok(()) => {
                     let inodes = &mut volume.state.lock().inodes;
                     let is_only_name =
@@ -195,15 +219,21 @@ impl Volume {
     }
 
     pub(in crate::volume) fn has_claim(&self, ino: u64) -> bool {
-        self.names.claims.lock().contains_key(&ino)
+        self.borrow_claim(ino).is_some()
+    }
+
+    /// The claim of a new file, unless its release has begun.
+    pub(super) fn borrow_claim(&self, ino: u64) -> Option<Borrowed> {
+        let kept = self.names.claims.lock().get(&ino)?.clone();
+        Some(Borrowed { guard: kept.uses.clone().try_read_owned().ok()?, kept })
     }
 
     /// Ends the claim of a new file, and waits to hear whether it has held.
     pub(in crate::volume) async fn settle_claim(&self, ino: u64) {
-        let claim = self.names.claims.lock().get(&ino).map(|kept| (kept.hurry.clone(), kept.ended.clone()));
-        if let Some((hurry, mut ended)) = claim {
+        let kept = self.names.claims.lock().get(&ino).cloned();
+        if let Some(Kept { hurry, mut released, .. }) = kept {
             hurry.notify_one();
-            let _ = ended.changed().await;
+            while released.changed().await.is_ok() {}
         }
     }
 }
