@@ -3,6 +3,8 @@
 import contextlib
 import os
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import BINARY, PATIENCE, eventually
@@ -74,3 +76,24 @@ def opened(path, flags=os.O_RDWR | os.O_CREAT):
         yield file
     finally:
         os.close(file)
+
+
+def rename_a_linked_name_twice(tops):
+    """Two mounts do so at once, many times. Only one may succeed."""
+
+    def rename(folder, delay):
+        time.sleep(delay)
+        try:
+            os.rename(folder / "b", folder / "a")
+        except FileNotFoundError:
+            return False
+        return True
+
+    with ThreadPoolExecutor() as pool:
+        for number in range(100):
+            one, two = folders = [top / str(number) for top in tops]
+            one.mkdir()
+            (one / "b").touch()
+            os.link(one / "b", one / "c")
+            assert (two / "c").samefile(two / "b")
+            assert sum(pool.map(rename, folders, [0, number % 25 / 3000])) == 1

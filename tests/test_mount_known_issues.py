@@ -6,7 +6,7 @@ import os
 
 import pytest
 from harness import eventually
-from mounts import opened
+from mounts import opened, rename_a_linked_name_twice
 
 pytestmark = pytest.mark.xfail(
     raises=(AssertionError, pytest.fail.Exception), strict=True, reason="a known issue"
@@ -47,3 +47,8 @@ def test_a_mapped_marker_follows_mapped_data(mount, arden):
         marker.flush()
         eventually(lambda: arden.get_many(["marker"]) == [b"1"])
         assert arden.get("data") == b"1"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known issue, in a race")
+def test_one_of_two_untraced_renames_of_a_linked_name_succeeds(blind_mount, mount):
+    rename_a_linked_name_twice([mount(), blind_mount])

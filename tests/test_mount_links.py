@@ -14,7 +14,7 @@ import fsspec
 import plait
 import pytest
 from harness import PATIENCE, eventually
-from mounts import mounted, opened
+from mounts import mounted, opened, rename_a_linked_name_twice
 
 
 def test_all_names_show_every_change_and_the_site_stores_it_under_each(mount, arden):
@@ -259,23 +259,7 @@ def test_names_that_two_mounts_change_at_once_stay_one_file(mount, arden, calls)
 
 
 def test_one_of_two_renames_of_a_linked_name_succeeds(mount):
-    def rename(folder, delay):
-        time.sleep(delay)
-        try:
-            os.rename(folder / "b", folder / "a")
-        except FileNotFoundError:
-            return False
-        return True
-
-    tops = [mount(), mount()]
-    with ThreadPoolExecutor() as pool:
-        for number in range(100):
-            one, two = folders = [top / str(number) for top in tops]
-            one.mkdir()
-            (one / "b").touch()
-            os.link(one / "b", one / "c")
-            assert (two / "c").samefile(two / "b")
-            assert sum(pool.map(rename, folders, [0, number % 25 / 3000])) == 1
+    rename_a_linked_name_twice([mount(), mount()])
 
 
 def test_rewrites_by_several_mounts_at_once_leave_one_version(cluster, container, arden, tmp_path):

@@ -1,4 +1,3 @@
-# xfail sometimes
 """An append whose `close` succeeded is below its directory's new name, also while its mount is writing a large file.
 
 Nothing fails here. Programs in one mount append to their logs, and another mount renames the directory. The control
