@@ -10,4 +10,6 @@ two appenders need both lines, and two writers of the same share of a file need 
 **Attempts to refute that** are in [the table of options](../../mount-pages.md#rwf_append). The last two asked whether the kernel's lock or a repeated call tells the two apart. The lock does not. A repeated call does,
 but only if every unseen write that lengthens a file fails once.
 
+**That breaks ordinary programs.** With `EINTR` injected into their first `write` by `strace`, `seq`, `sed`, `awk`, `gzip` and `sort` each failed and wrote nothing. Only `dd` and Python repeated the call.
+
 **Test.** `test_an_append_that_the_mount_cannot_see_keeps_what_the_site_does_not_show_yet` in `tests/test_mount_pages.py`, expected to fail.

@@ -6,8 +6,12 @@
 
 **The promise.** Such a change comes [wholly before or after a rename](../../../docs/mount.md#what-it-promises) of its file.
 
-**Cause.** By reading: `claim_to_change` takes no claim if `has_claim` says that the file still has its creator's. `keep_claim` releases that after 2 ms, but forgets it only once `announce_new` has ended, which waits up to 2 s for the directory's leases. The pump skips `follow_truncations` on the same word.
+**Cause.** `claim_to_change` took no claim if `has_claim` said that the file still had its creator's. `keep_claim` releases that after 2 ms, but forgot it only once `announce_new` had ended, which waits up to 2 s for the directory's leases. The pump skipped `follow_truncations` on the same word.
 
-**Fix.** Open.
+**Fix.** A claim counts only until its release begins. A change that finds it held borrows it, which puts off the release until the change is stamped, and hears whether it was lost. A later change takes a claim of its own.
 
-**Test.** The case of this name, expected to fail.
+**Not chosen.** To correct only `has_claim` would leave the moment between that question and the write. To take a new claim always would cost each file of `tar` or `cp -p` a round trip.
+
+**Cost.** A change that comes while the file is still being announced takes one more claim. That was not measured.
+
+**Test.** The case of this name. Before the fix it missed 14 of 14 changes, and after it none of 85.

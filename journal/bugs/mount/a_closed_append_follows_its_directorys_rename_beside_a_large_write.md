@@ -8,6 +8,6 @@
 
 **Cause.** By reading: `Session::meet_renames` says whether a read that began with the call may lack a rename. But it asks about the directories above only after `drain`, and `outwait_moves` takes the session's marks then. The drain also waits for the large file, so the marks can cover a rename that came meanwhile. The mount then keeps its look from before the rename. [A stopped mount](a_synced_append_to_a_new_file_follows_its_rename_beside_a_stopped_mount.md) opens a similar gap before the call.
 
-**Fix.** Open.
+**Fix.** The same as there: the marks are taken before the look begins.
 
-**Test.** The case of this name, expected to fail. It showed the bug in four runs of five.
+**Test.** The case of this name. It showed the bug in four runs of five, and in none of ten after the fix.

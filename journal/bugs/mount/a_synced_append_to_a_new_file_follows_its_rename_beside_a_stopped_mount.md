@@ -8,6 +8,6 @@
 
 **Cause.** By reading: `Volume::meet_renames` looks at the file beside the meeting, and looks again only if the meeting says that the session was behind. For a new file the meeting first awaits `settle_claim`. That lasts until `announce_new` has recalled the directory's leases, long after the claim's release. `outwait_moves` takes the session's marks only then. They cover the rename by that time, so the look from before the rename stands.
 
-**Fix.** Open.
+**Fix.** The marks are taken before the look begins, so only what it has surely seen vouches for it. That can cost a second look.
 
-**Test.** The case of this name, expected to fail.
+**Test.** The case of this name.

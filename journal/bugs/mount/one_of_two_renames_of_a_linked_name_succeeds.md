@@ -10,7 +10,7 @@
 
 **Not chosen.** `ESTALE` from the look-up would use up the kernel's only second try. To join no names in a rename's look-ups would change inode numbers in plain use.
 
-**Left.** The mount must be able to trace the caller. The target also keeps its inode if that has lost all its other names in the same moment.
+**Left.** The mount must be able to trace the caller: `test_one_of_two_untraced_renames_of_a_linked_name_succeeds` is expected to fail. To treat each untraced look-up as a rename's was not tried. It would give a plain `stat` of two names two inode numbers, and all callers outside the mount's PID namespace have one thread number. The target also keeps its inode if that has lost all its other names in the same moment.
 
 **Cost.** Each look-up of a linked file reads the caller's system call.
 
