@@ -2,28 +2,29 @@
 former administrator sets a quota of one byte there. The command must fail, or its change must not stand once
 the sites are linked again. With `control` the site is up when the credentials are revoked."""
 
-import shutil
 import sys
 import time
 
-from rig import CLUSTER, TMP, A, at, attempt, check, dev, kill, plait, refused, run, start, up, verdict
+from rig import (
+    CLUSTER,
+    TMP,
+    A,
+    at,
+    attempt,
+    check,
+    dev,
+    former_administrator,
+    kill,
+    plait,
+    refused,
+    run,
+    start,
+    up,
+    verdict,
+)
 
 up(sites="arden,brisk")
-own = TMP / "eve"
-own.mkdir(mode=0o700)
-for name in ("topology.toml", "authority.key"):  # The command wants both, and signs nothing.
-    shutil.copy(CLUSTER / name, own)
-run(
-    "plait",
-    "credential",
-    CLUSTER,
-    "arden",
-    "eve",
-    "--admin",
-    "--output",
-    own / "arden.admin.toml",
-    check=True,
-)
+own = former_administrator(has_key=True)
 run(
     "plait",
     "credential",

@@ -2,28 +2,28 @@
 former administrator revokes a user there. That must not stand once the sites are linked again. With `control`
 the site is up when the administrator is revoked."""
 
-import shutil
 import sys
 import time
 
-from rig import CLUSTER, TMP, A, attempt, check, config, dev, kill, plait, refused, run, start, up, verdict
+from rig import (
+    CLUSTER,
+    A,
+    attempt,
+    check,
+    config,
+    dev,
+    former_administrator,
+    kill,
+    plait,
+    refused,
+    run,
+    start,
+    up,
+    verdict,
+)
 
 up(sites="arden,brisk")
-own = TMP / "eve"
-own.mkdir(mode=0o700)
-for name in ("topology.toml", "authority.key"):  # The command wants both, and signs nothing.
-    shutil.copy(CLUSTER / name, own)
-run(
-    "plait",
-    "credential",
-    CLUSTER,
-    "arden",
-    "eve",
-    "--admin",
-    "--output",
-    own / "arden.admin.toml",
-    check=True,
-)
+own = former_administrator(has_key=True)
 run("plait", "credential", CLUSTER, "brisk", "kim", "--write", "c", check=True)
 
 if "control" not in sys.argv:

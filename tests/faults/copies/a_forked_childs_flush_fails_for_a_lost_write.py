@@ -8,46 +8,16 @@ import os
 import sys
 import time
 
-from rig import (
-    CLUSTER,
-    A,
-    at,
-    attempt,
-    back_up,
-    check,
-    kill,
-    now,
-    parallel,
-    refused,
-    restore,
-    run,
-    start,
-    up,
-    verdict,
-)
+from _rollback import roll_back, set_up
+from rig import at, attempt, check, parallel, refused, verdict
 
-up("--rtt", "20", sites="arden,brisk", nodes=3)
-with at() as s:
-    s.put("readme", b"x")
-    s.flush()
-kill(*A)
-back_up(*A)
-start(*A)
-run("plait", "health", "--strict", "--wait", "60s", check=True)
-run("plait", "admin", "cap", CLUSTER, "arden", "brisk", "2", check=True)
+set_up("readme", b"x")
 
 job, result = at(timeout=10), os.urandom(5 << 20)
 job.put("result", result)
 job.publish()
 time.sleep(2)
-kill(*A)
-restore(*A)
-start(*A)
-deadline = now() + 90
-while run("plait", "health", "--wait", "5s").returncode:
-    assert now() < deadline, "the site does not serve"
-    for lane in {it["lane"] for it in at().status()["missing"]}:
-        print(run("plait", "admin", "declare-lost", CLUSTER, lane, "--yes").stdout.strip())
+roll_back()
 
 
 def finish(_):

@@ -8,33 +8,10 @@ import os
 import sys
 import time
 
-from rig import (
-    CLUSTER,
-    A,
-    at,
-    attempt,
-    back_up,
-    check,
-    kill,
-    now,
-    plait,
-    refused,
-    restore,
-    run,
-    start,
-    up,
-    verdict,
-)
+from _rollback import roll_back, set_up
+from rig import at, attempt, check, plait, refused, verdict
 
-up("--rtt", "20", sites="arden,brisk", nodes=3)
-with at() as s:
-    s.put("state", b"old")
-    s.flush()
-kill(*A)
-back_up(*A)
-start(*A)
-run("plait", "health", "--strict", "--wait", "60s", check=True)
-run("plait", "admin", "cap", CLUSTER, "arden", "brisk", "2", check=True)
+set_up("state", b"old")
 
 job, new = at(timeout=10), os.urandom(5 << 20)
 job.put("state", new)
@@ -42,15 +19,7 @@ job.put("result", b"42")
 job.publish()
 check("the job reads its writes (control)", job.get_many(["state", "result"]) == [new, b"42"], "yes")
 job.flush(timeout=90) if "control" in sys.argv else time.sleep(2)
-kill(*A)
-restore(*A)
-start(*A)
-
-deadline = now() + 90
-while run("plait", "health", "--wait", "5s").returncode:
-    assert now() < deadline, "the site does not serve"
-    for lane in {it["lane"] for it in at().status()["missing"] if "control" not in sys.argv}:
-        print(run("plait", "admin", "declare-lost", CLUSTER, lane, "--yes").stdout.strip())
+roll_back(declares="control" not in sys.argv)
 got = attempt(lambda: job.get("state"))
 is_told = refused(got) and not isinstance(got, plait.NotFoundError)
 check(

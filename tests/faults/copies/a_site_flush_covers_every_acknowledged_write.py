@@ -2,30 +2,12 @@
 empty, and the other is silent. If `plait flush` then succeeds, or `plait token` gives a token, the other site
 must show the write. In the control the second machine answers."""
 
-import shutil
-import sys
 import time
 
-from rig import CLUSTER, at, attempt, check, dev, kill, now, run, start, up, verdict
-from routes import at_node
+from _hidden_write import bring_back, hide
+from rig import at, attempt, check, run, verdict
 
-up("--node-links", "--threads", "1", sites="arden,brisk", nodes=5)
-nodes = [f"arden-{number}" for number in range(5)]
-session = at_node(nodes[0])
-session.put("earlier", b"data")
-session.flush()
-for near in nodes[:2]:
-    for far in [*nodes[2:], "brisk"]:
-        dev("partition", near, far)
-time.sleep(1)
-session.put("acknowledged", b"data")
-session.abort()
-kill(*nodes[:2])
-shutil.rmtree(CLUSTER / nodes[0] / "data")
-dev("heal")
-start(*nodes[: 2 if "control" in sys.argv else 1])
-run("plait", "health", "--node", nodes[0], "--wait", "30s", check=True)
-time.sleep(3)
+hide()
 
 flush = run("plait", "flush", "--timeout", "15", "c")
 time.sleep(2)
@@ -39,10 +21,5 @@ token = run("plait", "token", "--timeout", "15", "c")
 there = token.returncode or attempt(lambda: at("brisk", after=token.stdout.strip()).exists("acknowledged"))
 check("plait token", there is not False, f"exit code {token.returncode}; the file shows after it: {there}")
 
-dev("up")
-deadline = now() + 30
-while not at().exists("acknowledged") and now() < deadline:
-    time.sleep(0.5)
-check("the write shows once the silent machine is back (control)", at().exists("acknowledged"), "looked")
-
+bring_back()
 verdict("a flush or token of the site to cover an acknowledged write, or to fail")

@@ -7,17 +7,10 @@ import os
 import sys
 import time
 
-from rig import CLUSTER, A, at, attempt, back_up, check, kill, now, refused, restore, run, start, up, verdict
+from _rollback import roll_back, set_up
+from rig import at, attempt, check, refused, verdict
 
-up("--rtt", "20", sites="arden,brisk", nodes=3)
-with at() as s:
-    s.put("out/readme", b"x")
-    s.flush()
-kill(*A)
-back_up(*A)
-start(*A)
-run("plait", "health", "--strict", "--wait", "60s", check=True)
-run("plait", "admin", "cap", CLUSTER, "arden", "brisk", "2", check=True)
+set_up("out/readme", b"x")
 watch, shown = at().watch("out", timeout=20), set()
 
 
@@ -33,14 +26,7 @@ with at() as s:
     s.flush(timeout=90) if "control" in sys.argv else None
 check("the watch shows the file (control)", follow_until("out/result"), shown)
 time.sleep(2)
-kill(*A)
-restore(*A)
-start(*A)
-deadline = now() + 90
-while run("plait", "health", "--wait", "5s").returncode:
-    assert now() < deadline, "the site does not serve"
-    for lane in {it["lane"] for it in at().status()["missing"] if "control" not in sys.argv}:
-        print(run("plait", "admin", "declare-lost", CLUSTER, lane, "--yes").stdout.strip())
+roll_back(declares="control" not in sys.argv)
 with at() as s:
     s.put("out/later", b"x")
 outcome, there = attempt(lambda: follow_until("out/later")), {it.path for it in at().list("out")}

@@ -10,7 +10,8 @@ import threading
 import time
 from pathlib import Path
 
-from rig import CLUSTER, attempt, config, dev, forks, now, pid_of, plait, refused, spawn
+from rig import CLUSTER, attempt, config, dev, forks, now, pid_of, plait, refused
+from tracing import hang as hang
 
 CONTROL = "control" in sys.argv
 
@@ -53,17 +54,6 @@ def client_file(*nodes):
 
 def at_node(node, container="c", **options):
     return plait.connect(client_file(node), container, **options)
-
-
-def hang(pid, *options):
-    """Makes strace hold some of a process's calls, and waits until it has attached to every thread."""
-    tracer, began = spawn(["strace", "-qf", "-o", os.devnull, *options, "-p", str(pid)]), now()
-    while True:
-        states = [attempt(path.read_text) for path in Path(f"/proc/{pid}/task").glob("*/status")]
-        if states and all(f"TracerPid:\t{tracer.pid}\n" in str(state) for state in states):
-            return tracer
-        assert tracer.poll() is None and now() < began + 10, "strace did not attach"
-        time.sleep(0.02)
 
 
 def relay(target, hook):

@@ -3,14 +3,12 @@
 through an open file, and flushes. That line must not be void when the network is back after 8 s, and TCP delivers the delete.
 With `control`, the clocks are right."""
 
-import os
-import re
-import threading
 import time
 
 import fsspec
-from _core import CONTROL, address, client_file, relay, until
-from rig import TMP, B, at, attempt, check, forks, kill, leave, now, plait, start, up, verdict, wrong_clock
+from _core import CONTROL
+from _dead_job import CutOffJob, check_that_nothing_is_void
+from rig import B, at, kill, leave, now, start, up, verdict, wrong_clock
 
 AHEAD = 8
 up("--rtt", "40", sites="arden,brisk", nodes=3)
@@ -20,21 +18,6 @@ if not CONTROL:
 with at(timeout=90) as session:
     session.put("log", b"first\n")
     session.flush(90)
-own, flowing, held = TMP / "job.toml", threading.Event(), []
-pipe, theirs = forks.Pipe()
-
-
-def job():
-    mine = plait.connect(own, "c", after=theirs.recv(), timeout=90)
-    mine.put("other", b"x")
-    theirs.send(None)
-    theirs.recv()
-    threading.Timer(0.1, os.kill, (os.getpid(), 9)).start()
-    mine.delete_many(["log"])
-
-
-def hook(state, data):
-    return flowing.wait() and state["outward"] if held else True
 
 
 def write_at_brisk():
@@ -43,17 +26,9 @@ def write_at_brisk():
         return session.token()
 
 
-process = forks.Process(target=job, daemon=True)
-process.start()
-nodes = f'nodes = ["{relay(address("arden-0"), hook)}"]'
-own.write_text(re.sub(r"nodes = \[.*?\]", nodes, client_file("arden-0").read_text(), count=1))
-own.chmod(0o600)
-pipe.send(write_at_brisk())
+job, token = CutOffJob(timeout=90), write_at_brisk()
 began = now()
-pipe.recv()
-held.append(True)
-pipe.send(None)
-assert until(lambda: not process.is_alive(), 60), "the job did not end"
+job.cut_off(token)
 time.sleep(3)
 fs = fsspec.filesystem("plait", after=write_at_brisk(), timeout=90)
 if not fs.exists("c/log"):
@@ -62,10 +37,7 @@ with fs.open("c/log", "ab") as log:
     log.write(b"flushed\n")
 fs.session("c").flush(90)
 time.sleep(max(0, began + AHEAD - now()))
-flowing.set()
+job.flowing.set()
 time.sleep(5)
-for site in "arden", "brisk":
-    session = at(site)
-    got, lost = attempt(lambda: session.get("log")), [it.why for it in session.lost()]
-    check(f"the log at {site}", not lost, f"{got!r}; lost: {lost}")
+check_that_nothing_is_void()
 verdict("that the flushed line is not void")

@@ -7,7 +7,8 @@ import time
 
 import fsspec
 from _core import CONTROL, at_node, client_file, until
-from rig import A, at, attempt, check, dev, forks, leave, up, verdict
+from _dead_job import check_that_nothing_is_void
+from rig import A, at, dev, forks, leave, up, verdict
 
 up("--rtt", "40", "--node-links", sites="arden,brisk", nodes=3)
 with at() as session:
@@ -45,8 +46,5 @@ fs.session("c").flush(90)
 dev("heal")
 until(lambda: not fs.exists("c/log"), 6)
 time.sleep(2)
-for site in "arden", "brisk":
-    session = at(site)
-    got, lost = attempt(lambda: session.get("log")), [it.why for it in session.lost()]
-    check(f"the log at {site}", not lost, f"{got!r}; lost: {lost}")
+check_that_nothing_is_void()
 verdict("that the flushed line is not void")

@@ -5,22 +5,10 @@ the file. That node may exit. In the control the container is an ordinary one, a
 
 import os
 import time
-from pathlib import Path
 
 from _placed import CONTROL, admin, cli, only, said
-from rig import CLUSTER, A, at, attempt, check, dev, now, pid_of, refused, spawn, timed, up, verdict
-
-
-def hang(pid, *options):
-    """Makes strace hold some of a process's calls, and waits until it has attached to every thread."""
-    tracer, began = spawn(["strace", "-qf", "-o", os.devnull, *options, "-p", str(pid)]), now()
-    while True:
-        states = [attempt(path.read_text) for path in Path(f"/proc/{pid}/task").glob("*/status")]
-        if states and all(f"TracerPid:\t{tracer.pid}\n" in str(state) for state in states):
-            return tracer
-        assert tracer.poll() is None and now() < began + 10, "strace did not attach"
-        time.sleep(0.02)
-
+from rig import CLUSTER, A, at, attempt, check, dev, pid_of, refused, timed, up, verdict
+from tracing import hang
 
 up("--rtt", "10", sites="arden,brisk", nodes=3)
 assert admin("place", "other" if CONTROL else "genomes", "--sites", "arden,brisk")

@@ -1,28 +1,28 @@
 """Arden is the only site of `genomes`. It is down while an administrator is revoked, and starts again cut off. She then sets a quota of one byte
 on the container, and revokes Kim. Her commands must fail, or be undone once the sites are linked again. In the control Brisk keeps `genomes` too."""
 
-import shutil
 import time
 
 from _placed import CONTROL, admin, said
-from rig import CLUSTER, TMP, A, at, attempt, check, dev, kill, refused, run, start, up, verdict
+from rig import (
+    CLUSTER,
+    A,
+    at,
+    attempt,
+    check,
+    dev,
+    former_administrator,
+    kill,
+    refused,
+    run,
+    start,
+    up,
+    verdict,
+)
 
 up("--rtt", "10", sites="arden,brisk", nodes=2)
 assert admin("place", "genomes", "--sites", "arden,brisk" if CONTROL else "arden")
-(own := TMP / "eve").mkdir(mode=0o700)
-for name in ("topology.toml", "authority.key"):  # The command wants both, and signs nothing.
-    shutil.copy(CLUSTER / name, own)
-run(
-    "plait",
-    "credential",
-    CLUSTER,
-    "arden",
-    "eve",
-    "--admin",
-    "--output",
-    own / "arden.admin.toml",
-    check=True,
-)
+own = former_administrator(has_key=True)
 run("plait", "credential", CLUSTER, "arden", "kim", "--write", "genomes,open", check=True)
 kill(*A[:2])
 admin("revoke", "eve")

@@ -1,29 +1,11 @@
 """A watcher is busy with one event for longer than the retention window. Meanwhile files come and go. It must
 get no delete of a path that it was never shown, unless its watch fails. In the control the window is long."""
 
-import os
-import sys
-import time
+from _unread_watch import churn_and_judge, set_up
+from rig import at, verdict
 
-from rig import at, attempt, check, disk_mib, now, refused, up, verdict
-
-up("--retention", "10m" if "control" in sys.argv else "1s")
-writer = at()
-writer.put("d/first", b"")
-writer.publish()
+writer = set_up()
 watch = at().watch("d", timeout=3)
 shown = {next(watch).path}
-names = [f"d/temporary{k}" for k in range(500)]
-writer.put_many((name, os.urandom(65536)) for name in names)
-writer.delete_many(names)
-writer.publish()
-full, end = disk_mib(), now() + (30 if "control" in sys.argv else 150)
-while now() < end and disk_mib() > full - 30:
-    time.sleep(1)
-time.sleep(5)
-events = attempt(lambda: list(watch))
-strange = (
-    [] if refused(events) else [it.path for it in events if it.kind == "delete" and it.path not in shown]
-)
-check("deletes of paths that were never shown", not strange, len(strange))
+churn_and_judge(writer, watch, shown)
 verdict("no delete of a path that the watch never showed")
