@@ -8,7 +8,7 @@ use plait_core::Setup;
 use plait_model::topology::ZoneId;
 use plait_model::{NodeId, SiteId, Topology};
 use plait_net::config::NodeConfig;
-use plait_store::{Error, Options, Store, original};
+use plait_store::{Earlier, Error, Options, Store, original};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -16,7 +16,7 @@ use crate::audit::AuditLog;
 use crate::router::Router;
 use crate::shared::Shared;
 use crate::threads::Threads;
-use crate::{metrics, replicas, timer, upgrade};
+use crate::{metrics, replicas, timer, upgrade, zones};
 
 const RETENTION: Duration = Duration::from_secs(600);
 const REPAIR_AFTER: Duration = Duration::from_secs(30);
@@ -39,6 +39,9 @@ pub struct Process {
 impl Process {
     pub fn start_main(&self) -> Result<Arc<Shared>, Error> {
         let NodeConfig { id, data, topology, .. } = &self.config;
+        if let Ok(Some(earlier)) = Earlier::open(data, &upgrade::owner(&self.config)) {
+            earlier.stored.topology.iter().for_each(|stored| zones::note_departures(self, stored));
+        }
         self.start(None, *id, data, self.store.clone(), topology)
     }
 

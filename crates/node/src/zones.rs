@@ -194,6 +194,18 @@ fn directory(process: &Process, zone: ZoneId, id: SiteId) -> PathBuf {
     process.config.data.join("placed").join(format!("{zone}-{}", id.0))
 }
 
+/// Says that this disk has had the site's copies in `dir`, and is not a new one.
+fn departure_note(dir: &Path) -> PathBuf {
+    dir.with_extension("left")
+}
+
+/// For a disk of a release that left no such notes.
+pub fn note_departures(process: &Process, stored: &Topology) {
+    for (departure, _) in stored.departures(process.config.id.site) {
+        _ = std::fs::File::create(departure_note(&directory(process, departure.zone, departure.id)));
+    }
+}
+
 /// It fails only for a disk that is out of service. Other trouble must not stop the containers that work.
 fn adjust(process: &Process, main: &Arc<Shared>) -> Result<(), plait_store::Error> {
     let (zones, here, topology) = (&main.zones, main.me.site, main.router.topology.borrow().clone());
@@ -213,7 +225,7 @@ fn adjust(process: &Process, main: &Arc<Shared>) -> Result<(), plait_store::Erro
     for (zone, placed) in topology.zones() {
         for (id, entry) in placed.memberships().filter(|(_, it)| it.site == here) {
             let dir = directory(process, zone, id);
-            let left = dir.with_extension("left");
+            let left = departure_note(&dir);
             let is_kept = || match dir.exists() {
                 true => !was_closed(process, &dir, (zone, id)),
                 false => zones

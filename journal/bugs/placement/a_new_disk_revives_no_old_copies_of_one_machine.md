@@ -11,7 +11,9 @@ on bytes that were "short of copies" in the old copies, and `remove` refused it.
 **Cause.** `Keepers::may_have_writes` in crates/node/src/zones.rs lets a disk without the note `.left` join any neighbour's old copies, since 270b728e. The third node then sees two machines, and joins too.
 So `old_copies` in crates/client/src/lost/misplaced.rs no longer passes over them. But the two other disks rightly deleted their shares, so those copies lack batches and shards for good.
 
-**Still open.** No fix was built. The rule that causes this stays, since without it an empty disk hides the only copy of a write from `plait lost`, which is worse.
+**Fix, for an upgrade.** A node leaves the notes for the departures that its disk knows of, before it upgrades that.
+
+**Still open, for a new disk.** No fix was built. The rule that causes this stays, since without it an empty disk hides the only copy of a write from `plait lost`, which is worse.
 A new disk cannot tell whether its predecessor was the keeper's partner, and a third node's note does not prove that it was not. The keeper would have to learn how far the site had shipped when it left, and compare its own batches with that.
 
 **Test.** The case of this name.

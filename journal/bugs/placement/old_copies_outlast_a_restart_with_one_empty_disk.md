@@ -9,6 +9,6 @@
 **Fix.** A node that deletes its copies after an orderly departure leaves a note. One with no note may have lost a disk, so it joins the old copies of any neighbour that greets it.
 One with a note joins once a neighbour has caught up, or two machines have greeted it.
 
-**Cost.** A new machine, or one whose site left under 0.12.0, may copy what a single node kept needlessly. Until the empty node has joined, which takes moments, `plait lost` still passes over the copies.
+**Cost.** A new machine may copy what a single node kept needlessly, [which stops `plait lost`](a_new_disk_revives_no_old_copies_of_one_machine.md). Until the empty node has joined, which takes moments, `plait lost` still passes over the copies.
 
 **Test.** `tests/faults/placement/old_copies_outlast_a_restart_with_one_empty_disk.py`.
