@@ -9,6 +9,8 @@
 **Cause.** `_download` in `_current.py` asks for the version before and after the download, which has a view of its own, and stamps the copy if the two agree. `ukey` covers only the file that a link leads to,
 so the same version can come back. The stamp then holds until that file or the link changes.
 
-**Fix.** Open. Read the file under its own name.
+**Fix.** The version and the bytes come from one cut, in `open` as in `cat`.
 
-**Test.** The case of this name, expected to fail.
+**Cost.** `open` through a cache takes a view first.
+
+**Test.** The case of this name.

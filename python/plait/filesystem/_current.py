@@ -61,10 +61,10 @@ def _version(cache: Any, name: str) -> str:
 
 
 class _Copies:
-    """One call's reads through a cache of whole files. With `fixed`, its stand-in, they are of one cut."""
+    """One call's reads through a cache of whole files. They are of the one cut of `fixed`, its stand-in."""
 
-    def __init__(self, cache: Any, fixed: Any = None) -> None:
-        self._cache, self._source, self._has_grown = cache, fixed or cache, False
+    def __init__(self, cache: Any, fixed: Any, gives_names: bool = False) -> None:
+        self._cache, self._source, self._gives_names, self._has_grown = cache, fixed, gives_names, False
 
     def close(self) -> None:
         if self._has_grown:
@@ -122,7 +122,7 @@ class _Copies:
             raw = io.FileIO(copy, opener=lambda _, flags: os.open(partial, flags))
             file = on_failure.enter_context(CachedCopy(raw))
             is_present = self._is_present(name, version)
-            if is_present or self._source is cache:
+            if is_present or self._gives_names:
                 stamp.unlink(missing_ok=True)
                 os.replace(partial, copy)
             else:  # Somebody may have been given the name of a newer copy.
@@ -196,7 +196,7 @@ def open_current(cache: Any, path: str, **options: Any) -> Any:
     if not isinstance(cache, cached.WholeFileCacheFileSystem):
         return _past_blocks(cache, [path]).open(cache._strip_protocol(path), "rb", **options)
     wrap_compressors()
-    with contextlib.closing(_Copies(cache)) as copies:
+    with at_one_cut(cache) as fixed, contextlib.closing(_Copies(cache, fixed, gives_names=True)) as copies:
         return copies.open(path)
 
 

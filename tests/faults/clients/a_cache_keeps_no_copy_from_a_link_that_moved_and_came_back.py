@@ -1,4 +1,4 @@
-# xfail sometimes
+# also: open
 """Once a link has moved on and back again, `simplecache` gives the bytes of the file that it leads to.
 
 The cache downloads the link's file meanwhile. In the control the link moves on once more, to a third file.
@@ -29,7 +29,7 @@ def work(k):
         point(last)
     else:
         time.sleep(random.random() * 2 * delay)
-        cache.cat("c/current")
+        cache.open("c/current").close() if "open" in sys.argv else cache.cat("c/current")
 
 
 end = now() + 20
