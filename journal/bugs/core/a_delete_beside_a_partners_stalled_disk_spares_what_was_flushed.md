@@ -4,6 +4,7 @@
 
 **How it shows.** At a site of two nodes, one node's syncs stall for 8 s. A job at the other sends the delete of a log, gets no acknowledgement, and is killed.
 Three seconds later a job at another site reads the log, appends through an open file, and flushes. When the disk answers, the delete shows. The log goes, and only `plait lost` has the flushed line.
+At sites of three and five nodes, a stall of the author's own disk made dead jobs' writes show 3 s late, which is when a node counts as slow.
 
 **Promise.** Flushed data survives, and a dead job's write [does not take effect much later](../../stale-writes.md). The known issues name no case that takes only a slow disk.
 

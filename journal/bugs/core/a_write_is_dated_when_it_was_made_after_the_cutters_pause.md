@@ -4,10 +4,12 @@
 
 **How it shows.** The cutter of a quiet site is paused for 6 s. A put in the 0.3 s after it goes on, also at another node, is dated 6 s early. A read as of 3 s before that put gives its bytes,
 so `restore --at` cannot undo it. The file's mtime is as early. All machines' clocks are right. A stamp goes back as far as the newest one that the site shows, so a busy site sees less of this.
+Under load, reads as of a time also failed with "some site's clocks ran ahead", in two runs with pauses and right clocks.
 
 **Promise.** "Times are when a write was made, by the clocks of its site" (docs/history.md). By reading, such a put also loses to a concurrent one with an earlier clock, against docs/concepts.md.
 
 **Cause.** `Roster::clock` ages each node's last reading from `heard`, and `Roster::overslept` moves `heard` on by the length of the pause. So the cutter's next poll has the time at which the pause began.
 `Voter::polled` takes that as the site's clock, and `Session::heard_clock` follows it back.
+No poll corrects that for 0.4 s, since both cutters give way in `Election::polled`: the woken one is humble, and its successor is outranked.
 
 **Test.** The case of this name.
