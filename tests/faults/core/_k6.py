@@ -50,10 +50,6 @@ def append_and_judge(bring_back):
     for site in "arden", "brisk":
         session = at(site)
         got, lost = attempt(lambda: session.get("log")), [it.why for it in session.lost()]
-        # A delete that sorts after the append removes it as any later delete would, and makes nothing void.
-        is_deleted_later = (
-            refused(got) and not lost and "append" in [it.action for it in session.history("log")][:-1]
-        )
-        ok = refused(outcome) or got == b"first\nflushed\n" or is_deleted_later
+        ok = refused(outcome) or got == b"first\nflushed\n"
         check(f"the log at {site}", ok, f"{got!r}; the flush gave {outcome or 'success'}; lost: {lost}")
     verdict("a log that keeps its flushed line")
