@@ -131,7 +131,10 @@ impl fmt::Display for Waiting {
                 "for another site, since its disks lack data that they have published and so cannot be vouched for (if \
                  the other sites are gone for good, run `plait admin retire`)",
             ),
-            Self::ForFirstData => f.write_str("for a site that has the data, since its own disks are new and cannot be vouched for"),
+            Self::ForFirstData => f.write_str(
+                "for a site that has the data, since its own disks are new and cannot be vouched for (in a new \
+                 cluster, vouch for the first site)",
+            ),
             Self::ForNodes => f.write_str("for more of the nodes that have its data"),
             Self::ForTopology { version } => write!(f, "for version {version} of the topology"),
             Self::ForData { bytes } => write!(f, "to catch up with another site, by {bytes} bytes"),

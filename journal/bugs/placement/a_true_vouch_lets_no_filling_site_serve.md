@@ -6,7 +6,7 @@
 
 **Cause.** A vouch ended every wait, also that of a zone in which no disk had ever caught up.
 
-**Fix.** There it ends only the wait for the site's own absent nodes. That holds in placements. An added site cannot tell its ordinary containers from those of a new cluster, so there a vouch still ends the wait. [The design](../../one-gate-for-catching-up.md).
+**Fix.** There it ends only the wait for the site's own absent nodes. [An added site's ordinary containers](../operator/a_true_vouch_lets_no_added_site_deny_flushed_files.md) have a like rule. [The design](../../one-gate-for-catching-up.md).
 
 **Cost.** Such a site serves that container only once it hears a site that has it, or the others are retired.
 

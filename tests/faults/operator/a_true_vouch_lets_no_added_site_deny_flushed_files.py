@@ -1,4 +1,3 @@
-# xfail
 """Arden has a flushed file, and Dunmore is added over a slow link. Its `health` says that it "has restarted", and its disks are
 current, so the operator vouches. Dunmore hears the others all along, and must give the file or refuse the read. In the control
 nobody vouches."""

@@ -38,10 +38,10 @@ struct Question {
     since: Now,
 }
 
-/// Whether some site must have served before. A placement does so at once, but a cluster's topology can change before any
-/// of its nodes is installed.
-fn has_begun(cx: &Context) -> bool {
-    cx.zone().is_placed() && cx.topology().version > 1
+/// Whether this site may have joined others that served before. A cluster's topology can also change before any of its
+/// nodes is installed, and its first site can still begin then.
+fn may_have_joined(cx: &Context) -> bool {
+    cx.topology().version > 1 && (cx.zone().is_placed() || cx.me().site != SiteId(0))
 }
 
 impl Question {
@@ -164,8 +164,9 @@ impl CatchUp {
         sites: &Sites,
         cut: &Cut,
     ) -> Option<Waiting> {
-        let may_be_added = quorum.with_data == 0 && has_begun(cx) && !self.has_a_past;
-        if !may_be_added || cx.other_sites().next().is_none() {
+        let has_heard_of_data = self.question.as_ref().is_some_and(|it| it.best > Teller::Empty);
+        let is_new = quorum.with_data == 0 && !self.has_a_past;
+        if !(is_new && (has_heard_of_data || may_have_joined(cx))) || cx.other_sites().next().is_none() {
             return None;
         }
         match self.holdup(cx, (quorum, sites), cut, true) {
@@ -239,7 +240,7 @@ impl CatchUp {
     /// `site` gives views. If it was empty when it answered, and no better answer has come in time, it is asked anew.
     pub fn note_publishing(&mut self, cx: &mut Context, site: SiteId) {
         if let Some(question) = &mut self.question
-            && self.waiting == Some(Waiting::ForAnotherSite)
+            && matches!(self.waiting, Some(Waiting::ForAnotherSite | Waiting::ForFirstData))
             && question.best == Teller::Empty
             && cx.now() > question.since + ANSWERS_COME_IN
             && question.answers.remove(&site).is_some()
