@@ -8,7 +8,11 @@
 
 **Cause.** By reading: `remove_unchanged` claims the names with `Hold::Loose`, whose span is byte 1. A closing writer tests `Span::IN_PLACE`, which is byte 0. So it does not wait for the removal, and confirms an append that came after the mover's last look. S3's conditional delete claims both bytes, and lost no line in the same test.
 
-**Fix.** Open. With `Hold::Prompt`, the case missed none of 1,342 lines, against 3 of 77, and an independent test missed none of 4,270.
-But the simulator's `a_paused_move_between_containers_brings_back_no_freed_bytes` then failed: the paused move no longer gave `Expired`. That was not traced, and the change was undone.
+**Fix.** The removal holds its names as a rename does, with `Hold::Prompt`. A close that comes too late then gives `ESTALE`. If the claim is lost, as in a restart, the move claims the names and looks again.
 
-**Test.** The case of this name, expected to fail.
+**A failed attempt** changed only the hold. The session then took the removal for a claimed rename, and reported a resent one whose view had expired as a lost lock, for a second look that nobody made.
+`a_paused_move_between_containers_brings_back_no_freed_bytes` showed that. A lone removal is now set aside only for a lost lock. That also holds for S3's conditional delete.
+
+**Cost.** A close waits for such a removal. Not timed.
+
+**Test.** The case of this name missed 3 of 77 lines without the fix. `a_move_between_containers_outlasts_the_loss_of_its_claim` in the simulation has the restart.

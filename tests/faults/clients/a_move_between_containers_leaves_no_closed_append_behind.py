@@ -1,4 +1,3 @@
-# xfail sometimes
 """A line whose `close` succeeded is in the log or in a moved copy, also if fsspec's `mv` takes the log to another container.
 
 All happens at one sound site. The control moves the log within its container.

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use plait_model::Path;
 use plait_model::change::MovedData;
 use plait_model::path::ancestors;
 use plait_model::query::{Detail, File};
 
 use super::{bare_departure, parts};
-use crate::{Claim, Hold, Pending, Reader, Result, Session};
+use crate::{Claim, Error, Hold, Pending, Reader, Result, Session};
 
 /// About so many names and directories are claimed at once.
 const AT_ONCE: usize = 512;
@@ -55,22 +55,33 @@ impl Session {
 
     /// Gives the paths of those that it has left.
     async fn remove_unchanged(&self, view: &Reader, files: Vec<File>, locks: usize) -> Result<Vec<Path>> {
-        let paths = Vec::from_iter(files.iter().map(|file| file.stat.path.clone()));
-        let names = Vec::from_iter(paths.iter().map(|path| (path.clone(), Hold::Loose)));
         let _budget = self.0.trees.bulk.take(locks).await;
+        loop {
+            match self.remove_under_claim(view, &files).await {
+                // A lost lock on a file refuses every write until its holder gives it up.
+                Err(Error::LockLost) if self.confirm_locks().await.is_ok() => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Closes of the files wait for the claim, so none confirms a write between the look and the removal.
+    async fn remove_under_claim(&self, view: &Reader, files: &[File]) -> Result<Vec<Path>> {
+        let paths = Vec::from_iter(files.iter().map(|file| file.stat.path.clone()));
+        let names = Vec::from_iter(paths.iter().map(|path| (path.clone(), Hold::Prompt)));
         let claim = self.claim_without_look(&names).await?;
         let removing = async {
             self.await_tree(&Path::default()).await?;
             let (present, mut kept, mut queued) =
                 (self.latest().stat_many(paths).await?, Vec::new(), Vec::new());
-            for (file, now) in files.into_iter().zip(present) {
+            for (file, now) in files.iter().zip(present) {
                 match now {
                     Some(now) if now != file.stat => kept.push(now.path),
-                    Some(_) => self.start_departure(view, file, &mut queued).await?,
+                    Some(_) => self.start_departure(view, file.clone(), &mut queued).await?,
                     None => {}
                 }
             }
-            try_join_all(queued).await.map(|_| kept)
+            join_all(queued).await.into_iter().collect::<Result<()>>().map(|()| kept)
         };
         Claim::during(Some(claim), removing).await
     }

@@ -169,9 +169,15 @@ impl Outbox {
     }
 
     /// After [`Self::rewind`]: whether the refused operation may be dropped, since it begins a rename that holds locks on
-    /// names only, and whose caller still waits to find out what became of it.
-    pub fn set_rename_aside(&mut self) -> bool {
-        let is_one = |it: &&Queued| !it.is_abandoned && is_claimed_rename(&it.op);
+    /// names only, and whose caller still waits to find out what became of it. A mere removal can be made again under a
+    /// new claim, but not from a view that has expired.
+    pub fn set_rename_aside(&mut self, error: &Error) -> bool {
+        let can_go_on = |op: &Op| match error {
+            Error::LockLost => true,
+            Error::Expired(_) => op.more || op.edits.len() > 1,
+            _ => false,
+        };
+        let is_one = |it: &&Queued| !it.is_abandoned && is_claimed_rename(&it.op) && can_go_on(&it.op);
         let time = self
             .queue
             .get(self.sent)

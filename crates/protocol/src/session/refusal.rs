@@ -37,7 +37,7 @@ impl<W> Session<W> {
         if self.outbox.is_in_doubt() && !(self.is_reader && matches!(error, Error::Denied(_))) {
             // Its caller claims the names again, and looks whether it took effect. Until that call has returned, no other
             // write has an order with it.
-            if !(matches!(error, Error::LockLost | Error::Expired(_)) && self.outbox.set_rename_aside()) {
+            if !self.outbox.set_rename_aside(&error) {
                 return self.give_up(error);
             }
             error = Error::LockLost;

@@ -235,6 +235,8 @@ impl Oracle {
                 session.planned.iter_mut().for_each(|(_, view)| view.extend(own_put));
             }
             let (relocation, view) = session.planned.take().expect("a rename reads a view first");
+            // A removal whose claim was lost is made again from the same view.
+            session.planned = relocation.to.is_none().then(|| (relocation.clone(), view.clone()));
             borrowed = Some(blocks_of(op).collect());
             let is_left = |id: OpId| {
                 let op = &self.history.ops[id];

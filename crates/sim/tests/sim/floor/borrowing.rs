@@ -117,6 +117,30 @@ fn a_paused_move_between_containers_brings_back_no_freed_bytes() {
 }
 
 #[test]
+fn a_move_between_containers_outlasts_the_loss_of_its_claim() {
+    for is_appended in [false, true] {
+        case(&[THREE], async move |sim| {
+            publish(sim, node(0, 0), "f", "bytes").await;
+            let mover = open(sim, node(0, 0)).await;
+            let view = mover.session.view().await.unwrap();
+            mover.stop_before_writing(ms(2000));
+            let meanwhile = async {
+                sim.sleep(ms(100)).await;
+                crate::restarts::restart_site(sim, SiteId(0));
+                if is_appended {
+                    sim.sleep(ms(1000)).await;
+                    let writer = open(sim, node(0, 1)).await;
+                    writer.write("f", append(" and more")).await.unwrap();
+                    writer.session.close().await.unwrap();
+                }
+            };
+            join(mover.remove_seen(&view, "f"), meanwhile).await.0.unwrap();
+            assert_eq!(text(&mover, "f").await.as_deref(), is_appended.then_some("bytes and more"));
+        });
+    }
+}
+
+#[test]
 fn a_node_with_an_empty_disk_refuses_it_too() {
     case(&[BRIEF], async |sim| {
         publish(sim, node(0, 0), "f", "bytes").await;
