@@ -382,9 +382,10 @@ impl Oracle {
             let attempts =
                 self.history.ops[op].attempts.iter().filter(|it| it.complete && it.last.lane != lane);
             let places: Vec<_> = attempts.map(|it| it.last).collect();
-            !places.into_iter().any(|Position { lane, end, .. }| {
+            let is_sealed_elsewhere = places.into_iter().any(|Position { lane, end, .. }| {
                 self.is_sealed(lane.author().site, lane, end) && self.exists(lane, &(end - 1..end))
-            })
+            });
+            !(self.disks.damaged.is_some() && is_sealed_elsewhere && self.survivors()(op))
         })
     }
 
