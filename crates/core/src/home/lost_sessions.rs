@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plait_model::status::WitnessState;
-use plait_model::{Cut, Deps, LaneId, NodeId, Offset, Position, Ranges};
+use plait_model::{Cut, Deps, LaneId, NodeId, Offset, Ranges};
 use plait_protocol::wire::client::{Basis, Reply};
 use plait_protocol::wire::round::{OPEN, Ticket};
 use plait_protocol::{Error, Now, ms};
@@ -52,17 +52,17 @@ fn is_own(cx: &Context, lane: LaneId) -> bool {
 
 /// The parts of the site's own lanes that `deps` name, and that its cut lacks and none of its nodes is known to hold.
 fn unfounded<'a>(cx: &'a Context, deps: &'a Deps) -> impl Iterator<Item = (LaneId, Offset)> {
-    let lanes = deps.whole.iter().flat_map(|whole| whole.lanes.differing(&cx.cuts().known.lanes));
-    let ends = deps.positions.iter().map(|it| (it.lane, it.end));
-    ends.chain(lanes.map(|(&lane, it)| (lane, it.upto))).filter(|&(lane, end)| {
+    let known = &cx.cuts().known;
+    let lanes = deps.whole.iter().flat_map(|whole| whole.lanes.differing(&known.lanes));
+    let lanes = lanes.map(|(&lane, it)| (lane, it.upto)).filter(|&(lane, end)| known.upto(lane) < end);
+    // The cut also lacks a write that it has passed, if it holds that log back.
+    let ends = deps.positions.iter().filter(|&&it| !known.contains(it)).map(|it| (it.lane, it.end));
+    ends.chain(lanes).filter(|&(lane, end)| {
         // An open end says only what a node expects to get.
         let has_it = |(node, held): (NodeId, &Ranges)| {
             node.site == cx.me().site && (end..OPEN).contains(&held.run_from(end - 1))
         };
-        is_own(cx, lane)
-            && cx.cuts().known.upto(lane) < end
-            && !cx.directory().is_authored(lane)
-            && !cx.directory().holders(lane).any(has_it)
+        is_own(cx, lane) && !cx.directory().is_authored(lane) && !cx.directory().holders(lane).any(has_it)
     })
 }
 
@@ -94,7 +94,7 @@ fn must_wait(cx: &Context, turn: &Turn, directory: Knowledge) -> bool {
 
 /// What the session's views must cover, and neither `cut` nor any disk has.
 fn loss(cx: &Context, cut: &Cut, basis: &Basis) -> Option<&'static str> {
-    if basis.own.iter().any(|&Position { lane, end, .. }| cx.is_gone(cut, (lane, end))) {
+    if basis.own.iter().any(|&own| !cut.contains(own) && cx.is_on_no_disk((own.lane, own.end))) {
         Some(LOST_WRITES)
     } else if basis.marks.iter().any(|&mark| !cut.covers_name(mark)) {
         Some("its site has lost its disks, and no other site is known to have all that it had read")
@@ -146,7 +146,7 @@ impl LostSessions {
         }
         let Some((_, cut)) = &cx.cuts().published else { return Vec::new() };
         let is_doomed = |turn: &Turn| match turn {
-            Turn::Write(op) => unfounded(cx, &op.deps).any(|cause| cx.is_gone(cut, cause)),
+            Turn::Write(op) => unfounded(cx, &op.deps).any(|cause| cx.is_on_no_disk(cause)),
             _ => false,
         };
         let doomed = self.detained.iter().filter(|(_, turns)| is_doomed(&turns[0]));

@@ -209,9 +209,13 @@ impl Context {
 
     /// Whether neither `cut` nor any disk has the lane up to `end`.
     pub fn is_gone(&self, cut: &Cut, (lane, end): (LaneId, Offset)) -> bool {
+        cut.upto(lane) < end && self.is_on_no_disk((lane, end))
+    }
+
+    /// Whether no disk has the lane up to `end`, and its author will write no more.
+    pub fn is_on_no_disk(&self, (lane, end): (LaneId, Offset)) -> bool {
         let last = end.saturating_sub(1);
-        cut.upto(lane) < end
-            && !self.cluster.directory.is_authored(lane)
+        !self.cluster.directory.is_authored(lane)
             && self.cluster.directory.holders(lane).all(|(_, ranges)| ranges.run_from(last) <= last)
     }
 }

@@ -209,3 +209,60 @@ fn an_empty_site_goes_on_once_the_empty_one_that_answered_it_has_caught_up() {
 fn an_empty_site_whose_answers_are_lost_for_a_while_does_not_pass_for_caught_up() {
     beside_a_silent_site(AGES, async |_| {});
 }
+
+/// The third site has yet to get "f", and the operator vouches for it. Then the `faults` end.
+async fn a_vouch_denies_no_file(sim: &Sim, faults: Vec<u64>) {
+    sim.sleep(AGES).await;
+    assert!(!sim.vouch(SiteId(2)).await, "a site without the flushed file gives views");
+    assert!(matches!(open(sim, node(2, 0)).await.get("f").await, Err(Error::Unavailable(_))));
+    sim.world().heal(faults);
+    assert_eq!(read(sim, node(2, 0), "f").await.unwrap(), "data");
+}
+
+#[test]
+fn a_vouch_ends_no_wait_of_an_added_site_that_is_filling() {
+    for is_cut_off in [false, true] {
+        case(&[THREE, THREE], async move |sim| {
+            veteran(sim).await;
+            let mut faults = vec![stop_shipping(sim, |_| true)];
+            faults.push(
+                sim.world().lose(move |from, to, _| is_cut_off && (from.site.0 == 2) != (to.site.0 == 2)),
+            );
+            sim.add_site(THREE).await;
+            a_vouch_denies_no_file(sim, faults).await;
+        });
+    }
+}
+
+#[test]
+fn a_vouch_ends_no_wait_of_a_new_clusters_last_site_once_it_has_heard_of_data() {
+    Sim::run(0, &[THREE; 3], Trace::Off, async |sim| {
+        let apart = sim.world().isolate(SiteId(2));
+        sim.sleep(AGES).await;
+        assert!(sim.vouch(SiteId(0)).await);
+        veteran(&sim).await;
+        let backlog = stop_shipping(&sim, |_| true);
+        sim.world().heal(apart);
+        a_vouch_denies_no_file(&sim, vec![backlog]).await;
+    });
+}
+
+/// The cut has passed the write and holds its log back, until its input comes.
+#[test]
+fn a_session_whose_held_back_write_is_gone_has_no_later_one_acknowledged() {
+    unsettled_case(&[Shape::of(5), THREE], async |sim| {
+        let writer = sim.open_early(node(0, 0)).await.unwrap();
+        let unshipped = stop_shipping(sim, |_| true);
+        publish(sim, node(1, 0), "input", "data").await;
+        sees(sim, &writer, "input", "data").await;
+        writer.put("f", "held back").await.unwrap();
+        let written = writer.session.token().await.unwrap().position.unwrap();
+        sim.sleep(SOON).await;
+        [0, 1].into_iter().for_each(|number| restart_with(sim, node(0, number), None));
+        assert!(sim.world().nowhere(written.lane, 0..written.end).covers(&(0..written.end)));
+        sim.world().heal([unshipped]);
+        sim.sleep(AGES * 2).await;
+        let result = writer.put("later", "data").await;
+        assert!(matches!(&result, Err(Error::Ended(why)) if why.contains("had not flushed")), "{result:?}");
+    });
+}
