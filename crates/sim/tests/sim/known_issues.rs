@@ -132,3 +132,50 @@ fn finished_lanes_leave_the_directory() {
         sim.sleep(SOON).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "its site has all its disks, yet the session has ended: its early view")]
+fn an_early_session_outlasts_a_retired_sites_write_that_it_never_saw() {
+    unsettled_case(&[THREE, THREE, THREE], async |sim| {
+        let lost = node(1, 0);
+        let (writer, reader) =
+            (sim.open_early(lost).await.unwrap(), sim.open_early(node(2, 0)).await.unwrap());
+        let unshipped = stop_shipping(sim, |_| true);
+        publish(sim, HOME, "input", "data").await;
+        sees(sim, &writer, "input", "data").await;
+        // Its site's cut passes it, and holds its log back.
+        writer.put("output", "data").await.unwrap();
+        for _ in 0..10 {
+            sim.sleep(ms(100)).await;
+            assert_eq!(text(&reader, "output").await, None);
+        }
+        sim.world().destroy_site(lost.site);
+        sim.world().heal([unshipped]);
+        sim.retire(lost.site).await;
+        sim.sleep(AGES).await;
+        assert_eq!(text(&reader, "input").await.unwrap(), "data");
+    });
+}
+
+#[test]
+#[should_panic(expected = "read too early")]
+fn a_rename_is_not_repeated_while_a_dead_node_has_its_first_attempt() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        publish(sim, node(0, 1), "f", "data").await;
+        let renamer = open(sim, HOME).await;
+        sim.world().lose(|from, _, it| from == HOME && matches!(it, Message::Copy { .. }));
+        let faults = async {
+            sim.sleep(ms(50)).await;
+            sim.world().end_process(HOME, Crash::Kill);
+            for other in [node(0, 1), node(0, 2)] {
+                sim.world().end_process(other, Crash::PowerLoss);
+                sim.world().start(other);
+            }
+            // So the first attempt cannot be sent again.
+            publish(sim, node(1, 0), "g", "newer").await;
+            sim.sleep(ms(400)).await;
+            assert!(sim.vouch(HERE).await);
+        };
+        _ = futures::future::join(renamer.mv("f", "g"), faults).await;
+    });
+}
