@@ -42,6 +42,7 @@ mod unshown;
 mod wan;
 mod watching;
 mod wiped;
+mod woken_cutter;
 
 use std::time::Duration;
 
