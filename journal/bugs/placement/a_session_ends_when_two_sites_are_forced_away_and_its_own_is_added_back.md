@@ -9,4 +9,8 @@
 
 **Cause.** `unfounded` in crates/core/src/home/lost_sessions.rs looks only at causes in the site's own lanes, present or former. This cause is in another site's former lane, and left with both.
 
+**Fix.** In a placement it also looks at the lanes of sites that have left, where no disk has the cause.
+
+**Cost.** None.
+
 **Test.** The case of this name.

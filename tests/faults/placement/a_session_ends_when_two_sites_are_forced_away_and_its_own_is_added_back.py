@@ -1,4 +1,3 @@
-# xfail
 """Arden is cut off, and a job at Brisk reads a file that Corvel has written since. Both are taken away with `--force`, and Brisk is
 added back while the job computes. The job's next put must fail, or show. It must not leave both sites with missing data. In the control
 the file reaches Arden before the partition."""

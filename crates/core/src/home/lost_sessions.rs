@@ -50,7 +50,12 @@ fn is_own(cx: &Context, lane: LaneId) -> bool {
     site == cx.me().site || cx.cluster_topology().membership(cx.zone(), site, cx.cluster_site()).is_some()
 }
 
-/// The parts of the site's own lanes that `deps` name, and that its cut lacks and none of its nodes is known to hold.
+/// A site that is forced out of a placement takes along what no other had.
+fn has_left_with_its_site(cx: &Context, (lane, end): (LaneId, Offset)) -> bool {
+    cx.zone().is_placed() && cx.topology().is_retired(lane.author().site) && cx.is_on_no_disk((lane, end))
+}
+
+/// The parts of such lanes and of the site's own that `deps` name, and that its cut lacks and none of its nodes is known to hold.
 fn unfounded<'a>(cx: &'a Context, deps: &'a Deps) -> impl Iterator<Item = (LaneId, Offset)> {
     let known = &cx.cuts().known;
     let lanes = deps.whole.iter().flat_map(|whole| whole.lanes.differing(&known.lanes));
@@ -62,7 +67,9 @@ fn unfounded<'a>(cx: &'a Context, deps: &'a Deps) -> impl Iterator<Item = (LaneI
         let has_it = |(node, held): (NodeId, &Ranges)| {
             node.site == cx.me().site && (end..OPEN).contains(&held.run_from(end - 1))
         };
-        is_own(cx, lane) && !cx.directory().is_authored(lane) && !cx.directory().holders(lane).any(has_it)
+        (is_own(cx, lane) || has_left_with_its_site(cx, (lane, end)))
+            && !cx.directory().is_authored(lane)
+            && !cx.directory().holders(lane).any(has_it)
     })
 }
 
