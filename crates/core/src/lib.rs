@@ -240,7 +240,7 @@ impl Node {
             self.election.overslept(gap - TICK);
             self.home.leases.overslept(gap - TICK);
             if let Some(cutter) = &mut self.cutter {
-                cutter.overslept(gap - TICK);
+                cutter.overslept(&self.cx, gap - TICK);
             }
         }
         if gap > self.cx.pace().suspicion {

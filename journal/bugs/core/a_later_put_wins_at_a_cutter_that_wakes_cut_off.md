@@ -10,4 +10,8 @@ an idle session there puts the same file. That put moves to another node and suc
 **Cause.** After `Roster::overslept` the cutter counts its old reports as a majority, and polls itself. By reading, its second poll confirms its own answer to the first, since `Voter::polled` asks only whether this node is `behind`.
 So the node is in touch, and gives its old cut's time as known. Its [clock has gone back too](a_write_is_dated_when_it_was_made_after_the_cutters_pause.md), so the put is stamped with the time at which the pause began.
 
-**Test.** The case of this name.
+**Fix.** After a pause of over half the time that makes a node suspect, the cutter's polls confirm no answer until it has published a round that began after it woke. So no node counts as in touch by its word.
+
+**Cost.** After such a pause, writes ask other nodes for the time, and reads may wait, for one round.
+
+**Test.** The case of this name, and `woken_cutter::a_later_put_wins_though_its_node_wakes_cut_off` in the simulation.

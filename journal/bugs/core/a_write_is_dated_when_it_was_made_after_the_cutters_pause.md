@@ -12,4 +12,8 @@ Under load, reads as of a time also failed with "some site's clocks ran ahead", 
 `Voter::polled` takes that as the site's clock, and `Session::heard_clock` follows it back.
 No poll corrects that for 0.4 s, since both cutters give way in `Election::polled`: the woken one is humble, and its successor is outranked.
 
-**Test.** The case of this name.
+**Fix.** A reading ages from when it really came. After a long pause the cutter leaves out the answers to earlier polls, which may have queued all along. Nodes keep the site's clock as they had it until most have answered anew.
+
+**Cost.** None.
+
+**Test.** The case of this name. A script for the simulation did not show it.

@@ -1,4 +1,3 @@
-# xfail sometimes
 """The cutter's machine is paused, and its network comes back later than its processes. Meanwhile a job elsewhere publishes a put. Three
 seconds after that, and just after the cutter has woken, a job that has been idle there puts the same file. That put must fail or win, since
 all clocks are right. With `control`, the machine is not the cutter's."""

@@ -1,4 +1,3 @@
-# xfail sometimes
 """The cutter of a quiet site is paused for 6 s. Just after it goes on, a job at another node overwrites a file. The state of 3 s earlier
 must still have the old bytes, since all clocks are right. With `control`, a node that is not the cutter is paused."""
 

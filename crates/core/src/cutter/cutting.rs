@@ -219,7 +219,7 @@ impl Cutter {
         } else if !self.round_limiter.is_brief {
             self.superseded.note_published(cx.now(), &self.late);
         }
-        self.published = self.proposed.clone();
+        (self.published, self.published_began) = (self.proposed.clone(), self.began);
         self.flushes.confirm(cx);
         let policy = self.tickets.are_admitting().then(|| cx.policy().clone());
         let tickets = self.tickets.take_served();

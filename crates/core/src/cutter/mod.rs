@@ -102,6 +102,8 @@ pub struct Cutter {
     proposed: Option<(CutName, Arc<Cut>)>,
     published: Option<(CutName, Arc<Cut>)>,
     published_at: Now,
+    /// When the last round began that it has published.
+    published_began: Now,
     tickets: Tickets,
     roster: Roster,
     announced_step: u64,
@@ -150,6 +152,7 @@ impl Cutter {
             proposed: None,
             published: None,
             published_at: cx.now(),
+            published_began: Now::ZERO,
             tickets: Tickets::default(),
             roster: Roster::new(cx, silent),
             announced_step: 0,
@@ -178,8 +181,8 @@ impl Cutter {
         self.quorate
     }
 
-    pub fn overslept(&mut self, by: Duration) {
-        self.roster.overslept(by);
+    pub fn overslept(&mut self, cx: &Context, by: Duration) {
+        self.roster.overslept(cx, by);
     }
 
     /// A call waits for this much of the lane. The replicas ask for the round, once they have its entries.

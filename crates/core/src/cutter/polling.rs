@@ -29,7 +29,7 @@ impl Cutter {
     }
 
     pub(super) fn poll(&mut self, cx: &mut Context) {
-        let echo = echo(&self.roster, self.polled, cx.now());
+        let echo = echo(&self.roster, self.published_began, self.polled, cx.now());
         (self.polled, self.quorate) = (cx.now(), self.roster.reports().count() >= cx.majority());
         if self.polled > self.began && matches!(self.phase, Phase::Polling) {
             // The heads of groups may be what is failing.

@@ -15,7 +15,9 @@ use crate::state::context::Context;
 const STEADY_AFTER: Duration = Duration::from_secs(5);
 
 pub struct Participant {
+    /// When it last reported, but for the time in which the cutter has stood still since.
     pub heard: Now,
+    reported: Now,
     /// When it was seen to restart, until that process has lasted.
     restarted: Option<Now>,
     /// Its last report, without the cut and the node report.
@@ -40,6 +42,8 @@ pub struct Roster {
     pub last_start: u64,
     /// The last that listed a node as no longer up.
     pub last_silence: u64,
+    /// When the cutter last woke from a pause in which the site may have gone on without it.
+    pub woke: Now,
 }
 
 impl Roster {
@@ -47,8 +51,14 @@ impl Roster {
     pub fn new(cx: &Context, silent: Option<NodeId>) -> Self {
         let listings =
             cx.directory().listings().iter().map(|(&node, listing)| (node, (1, listing.clone()))).collect();
-        let mut roster =
-            Self { participants: BTreeMap::new(), listings, step: 1, last_start: 1, last_silence: 0 };
+        let mut roster = Self {
+            participants: BTreeMap::new(),
+            listings,
+            step: 1,
+            last_start: 1,
+            last_silence: 0,
+            woke: Now::ZERO,
+        };
         roster.review(cx);
         if let Some(node) = silent.filter(|&node| node != cx.me() && roster.participants.contains_key(&node))
         {
@@ -140,7 +150,7 @@ impl Roster {
             None => {}
         }
         if let Some(participant) = self.participants.get_mut(&node) {
-            (participant.heard, participant.report) = (now, Some(report));
+            (participant.heard, participant.reported, participant.report) = (now, now, Some(report));
         }
     }
 
@@ -211,7 +221,9 @@ impl Roster {
     /// The median of the members' clocks, if most have told theirs.
     pub fn clock(&self, cx: &Context) -> Option<Time> {
         let reading = |participant: &Participant| {
-            Some(later(participant.report.as_ref()?.clock, cx.now().saturating_sub(participant.heard)))
+            // An answer to a poll from before a pause may have queued for all of it.
+            let report = participant.report.as_ref().filter(|it| it.polled >= self.woke)?;
+            Some(later(report.clock, cx.now().saturating_sub(participant.reported)))
         };
         let mut clocks: Vec<_> = self.participants.values().filter_map(reading).collect();
         clocks.sort_unstable();
@@ -219,7 +231,11 @@ impl Roster {
         (clocks.len() >= cx.majority()).then(|| clocks[(clocks.len() - 1) / 2])
     }
 
-    pub fn overslept(&mut self, by: Duration) {
+    /// Comes before the time is moved on.
+    pub fn overslept(&mut self, cx: &Context, by: Duration) {
+        if by > cx.pace().suspicion / 2 {
+            self.woke = cx.now() + by;
+        }
         self.participants.values_mut().for_each(|participant| participant.heard += by);
     }
 
@@ -231,6 +247,7 @@ impl Roster {
             let is_unsteady = self.listing(node).is_some_and(|listing| listing.unsteady);
             let participant = self.participants.entry(node).or_insert(Participant {
                 heard: cx.now(),
+                reported: cx.now(),
                 restarted: is_unsteady.then_some(cx.now()),
                 report: None,
                 prompt: false,
