@@ -10,7 +10,7 @@ Kind: TypeAlias = Literal["file", "directory", "symlink", "fifo", "socket"]
 Form: TypeAlias = Literal[
     "file", "appends", "writes", "symlink", "directory", "delete", "attributes", "snapshot"
 ]
-Purpose: TypeAlias = Literal["file", "edit", "link", "new", "directory", "removal"]
+Purpose: TypeAlias = Literal["file", "edit", "new", "directory", "removal"]
 Occupant: TypeAlias = Literal["replace", "narrow", "refuse"]
 
 

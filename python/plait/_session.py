@@ -92,23 +92,20 @@ class Session(Reading, Historical):
         return [Place(decode(path), stat) for path, stat in found]
 
     def _place(self, path: Path, purpose: Purpose) -> Place:
-        if purpose in ("file", "link", "new") and not _args.path(path):
-            raise InvalidError('bad path "": it is empty')
-        return self._places([path], purpose)[0]
+        return self._places([_args.file_path(path) if purpose in ("file", "new") else path], purpose)[0]
 
-    def _place_to_make(self, path: Path, purpose: Purpose) -> Place:
-        """It looks again at a name that is taken, since another session may just have given that up."""
-        with contextlib.suppress(ExistsError, IsDirectoryError, NotDirectoryError):
-            if not (place := self._place(path, purpose)).stat or self._link.cut:
-                return place
+    def _directory_place(self, path: Path) -> Place:
+        """It looks again at a directory that is there, since another session may just have removed that."""
+        if not (place := self._place(path, "directory")).stat:
+            return place
         with contextlib.suppress(DeniedError):  # A reader may make sure of a directory too.
             self._link.connection().await_returned()
-        return self._place(path, purpose)
+        return self._place(path, "directory")
 
     def _new_place(self, path: Path) -> Place:
         """The place for a file that must not exist yet."""
         with contextlib.suppress(ExistsError, IsDirectoryError):
-            return self._place_to_make(path, "new")
+            return self._place(path, "new")
         raise _from_errno(errno.EEXIST, decode(_args.path(path)))
 
     def _upload(self, path: str, attrs: _args.Attrs, occupant: Occupant) -> _native.Upload:
@@ -164,7 +161,7 @@ class Session(Reading, Historical):
     def truncate(self, path: Path, size: int) -> None:
         """Cuts a file short or extends it with zeros. A missing one is created."""
         size = _args.integer("size", size)
-        self._link.connection().truncate(_args.path(self._place(path, "edit").path), size)
+        self._link.connection().truncate(_args.path(path), size)
 
     def delete(self, path: Path, *, recursive: bool = False) -> None:
         """Deletes a file or an empty directory; a missing one is no error.
@@ -194,8 +191,7 @@ class Session(Reading, Historical):
 
     def symlink(self, target: Path, path: Path) -> None:
         """Makes `path` a symbolic link to `target`. The order is that of `os.symlink`."""
-        text, place = _args.path(target), self._place_to_make(path, "link")
-        self._link.connection().write(_args.path(place.path), _args.attrs("symlink"), text)
+        self._link.connection().symlink(_args.path(target), _args.file_path(path))
 
     def set_attrs(
         self,

@@ -2,39 +2,37 @@
 
 use bytes::Bytes;
 use plait_model::query::Stat;
-use plait_model::{Kind, OrderKey, Path};
+use plait_model::{OrderKey, Path};
 use plait_protocol::Error;
 
-use crate::{Claim, Result, Session, Write};
+use crate::port::unexpected;
+use crate::{Claim, Hold, Place, Purpose, Result, Session, Write};
 
 pub struct Appender {
     session: Session,
-    path: Path,
+    pub path: Path,
     born: OrderKey,
     /// When it was opened.
     pub size: u64,
 }
 
 impl Session {
-    /// Opens the file at `path`, and makes it if there is none. Writers who do so at once all keep their appends.
-    pub async fn appender(&self, path: impl AsRef<[u8]>) -> Result<Appender> {
-        let path = Path::file(path)?;
-        let (born, size) = match self.latest().stat_many([&path]).await?.pop().flatten() {
-            Some(found) if found.is_dir() => return Err(Error::IsDirectory(path)),
-            Some(found) => match found.lineage.born.filter(|_| found.kind == Kind::File) {
-                Some(born) => {
-                    self.latest().refuse_hard_link(&found).await?;
-                    (born, found.size)
+    /// Opens the file that `name` leads to, and makes it if there is none. Writers who do so at once all keep their appends.
+    pub async fn appender(&self, name: impl AsRef<[u8]>) -> Result<Appender> {
+        let (claim, mut places) = self.claim_places(&[(name.as_ref(), Purpose::Edit, Hold::Shared)]).await?;
+        let opening = async {
+            let Place { path, stat, .. } = places.pop().ok_or_else(unexpected)?;
+            let (born, size) = match stat {
+                Some(found) => (found.lineage.born.ok_or_else(unexpected)?, found.size),
+                None => {
+                    let made = self.start(&path, Write::Append, Bytes::new()).await?;
+                    let born = made.key();
+                    made.await.map(|()| (born, 0))?
                 }
-                None => return Err(Error::Invalid(format!("{path:?} is not a regular file"))),
-            },
-            None => {
-                let made = self.start(&path, Write::Append, Bytes::new()).await?;
-                let born = made.key();
-                made.await.map(|()| (born, 0))?
-            }
+            };
+            Ok(Appender { session: self.clone(), path, born, size })
         };
-        Ok(Appender { session: self.clone(), path, born, size })
+        Claim::during(Some(claim), opening).await
     }
 }
 

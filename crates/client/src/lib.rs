@@ -60,7 +60,7 @@ pub use hard_links::{are_all_names, are_level};
 pub use history::{Changed, Conflict, Moment};
 pub use locks::{Claim, Hold, Marks};
 pub use lost::{LostCopy, LostWrite, LostWrites, MissingBytes};
-pub use place::{Purpose, Wanted};
+pub use place::{Purpose, Wanted, is_refusal};
 pub use plait_model::access::{Quota, SessionKey, Usage};
 pub use plait_model::lost::Form;
 pub use plait_model::query::{Event, Share, Stat};

@@ -3,6 +3,7 @@
 //! Unless the look is [claimed](Session::claim_places), a concurrent writer can come between it and the write. While the
 //! site gives no views there is nothing to look at, so they wait for it.
 
+mod checked;
 mod claimed;
 mod dirs;
 
@@ -15,6 +16,8 @@ use plait_model::query::Stat;
 use plait_model::{Change, Kind, Path, limits};
 use plait_protocol::Error;
 
+use self::checked::is_linked;
+pub use self::checked::is_refusal;
 pub use self::claimed::Wanted;
 use crate::port::unexpected;
 use crate::rename::{Relocation, Rename, RenameRules, Renamed};
@@ -124,8 +127,8 @@ impl Session {
         if names.is_empty() {
             return Ok(Vec::new());
         }
-        self.await_abandoned().await?;
-        self.latest().places(&names, &vec![purpose; names.len()]).await
+        let (names, purposes) = (&names, &vec![purpose; names.len()]);
+        self.look_checked(|view| async move { view.places(names, purposes).await }, is_linked).await
     }
 
     /// Where each name leads, for a writer that has rules of its own.
@@ -143,8 +146,8 @@ impl Session {
         if names.is_empty() {
             return Ok(Vec::new());
         }
-        self.await_abandoned().await?;
-        self.latest().locate_many(names).await
+        let look = |view: Reader| async move { view.locate_many(names).await };
+        self.look_checked(look, |found| found.as_ref().map_or_else(is_refusal, is_linked)).await
     }
 
     /// Deletes a file, a link or an empty directory. A missing one is no error.

@@ -227,7 +227,6 @@ impl Connection {
     ) -> PyResult<Vec<(Bound<'py, PyBytes>, Option<Record<'py>>)>> {
         let purpose = match purpose {
             "edit" => Purpose::Edit,
-            "link" => Purpose::Link,
             "new" => Purpose::New,
             "directory" => Purpose::Directory,
             "removal" => Purpose::Removal,
@@ -288,7 +287,15 @@ impl Connection {
     }
 
     fn truncate(&self, py: Python<'_>, path: &[u8], size: u64) -> PyResult<()> {
-        block(py, self.0.get(py)?.truncate(path, size))
+        let session = self.0.get(py)?;
+        let truncate = |place: plait_client::Place| session.truncate(place.path, size);
+        block(py, session.write_in_place((path, Purpose::Edit, Hold::Shared), truncate))
+    }
+
+    fn symlink(&self, py: Python<'_>, target: &[u8], path: &[u8]) -> PyResult<()> {
+        let (session, target) = (self.0.get(py)?, Bytes::copy_from_slice(target));
+        let link = |place: plait_client::Place| session.symlink(place.path, target);
+        block(py, session.write_in_place((path, Purpose::Link, Hold::Shared), link))
     }
 
     fn set_attrs(

@@ -21,6 +21,11 @@ impl Appender {
         Ok(self.0.get(py)?.size)
     }
 
+    #[getter]
+    fn path<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
+        Ok(PyBytes::new(py, self.0.get(py)?.path.as_bytes()))
+    }
+
     fn append(&self, py: Python<'_>, data: &[u8]) -> PyResult<()> {
         block(py, self.0.get(py)?.append(Bytes::copy_from_slice(data)))
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use plait_client::{
-    Attrs, Bytes, Claim, Error, Hold, Kind, Last, Place, Purpose, Reader, Result, Session, Stat, Write,
+    Attrs, Bytes, Claim, Hold, Kind, Last, Place, Purpose, Reader, Result, Session, Stat, Write, is_refusal,
 };
 use plait_model::Change;
 use plait_model::path::ancestors;
@@ -23,7 +23,7 @@ pub async fn read_ranges(view: &Reader, ranges: &[(&[u8], u64, Option<u64>)]) ->
     }
     let read = |((offset, len), numbers): (_, Vec<usize>)| async move {
         let names: Vec<_> = numbers.iter().map(|&number| ranges[number].0.to_vec()).collect();
-        Ok::<_, Error>(numbers.into_iter().zip(view.fetch_many(names, offset, len).await?))
+        Ok::<_, plait_client::Error>(numbers.into_iter().zip(view.fetch_many(names, offset, len).await?))
     };
     let found: Vec<_> = stream::iter(alike).map(read).buffer_unordered(AT_ONCE).try_collect().await?;
     let in_order = BTreeMap::from_iter(found.into_iter().flatten()).into_values();
@@ -91,11 +91,6 @@ async fn release_after<T>(claim: Claim, outcome: Result<T>) -> Result<T> {
         Ok(done) => claim.release_acknowledged().await.or(Ok(())).map(|()| done),
         Err(error) => Err(claim.give_up(error).await),
     }
-}
-
-/// Whether one name of a list can be the cause.
-pub(crate) fn is_refusal(error: &Error) -> bool {
-    matches!(error, Error::IsDirectory(_) | Error::Exists(_) | Error::Invalid(_)) || error.leads_nowhere()
 }
 
 fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {

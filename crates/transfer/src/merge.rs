@@ -7,14 +7,13 @@ use std::sync::Mutex;
 use futures::Stream;
 use plait_client::{
     Attrs, Bytes, Claim, Error, Hold, Kind, Last, Path, Pending, Place, Prepared, Purpose, Session, Stat,
-    Upload, Write,
+    Upload, Write, is_refusal,
 };
 use plait_model::change::{meta_bytes, meta_shares};
 use plait_model::{Change, limits};
 use tokio::sync::Semaphore;
 
 use crate::extras::{self, Source};
-use crate::lists::is_refusal;
 use crate::symlinks::{self, Symlink};
 use crate::{Compare, Options, Progress, Result, compare};
 

@@ -31,8 +31,7 @@ class AppendFile(ReadsToo):
     def __init__(self, fs: Base, name: str, mode: str, **options: Any) -> None:
         self._lock = _forks.Lock()
         self._session, path = fs._locate(name)
-        self._place = self._session._place(path, "file").path
-        self._append, size = self._session._open_append(self._place)
+        self._place, self._append, size = self._session._open_append(path)
         super().__init__(fs, name, "ab", **options)
         # As for a local file, the position starts at the end, which tells a writer to leave out its header.
         self.mode, self.loc, self._end = mode, size, size

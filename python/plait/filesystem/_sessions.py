@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from .. import _args
 from .._link import LinkWithTimeout
 from .._reading import View
+from .._records import decode
 from .._session import Session, load_config
 from .._streams import Writer
 from ..errors import ExpiredError, NoSnapshotError, NotFoundError
@@ -51,10 +52,10 @@ class SharedSession(Session):
             return self.view(None, timeout)
         return self._view_of(self._link.connection().refreshed_view(), _args.seconds(timeout))
 
-    def _open_append(self, path: str) -> tuple[Callable[[bytes], None], int]:
-        """A call that appends to the file, which is created if missing, and the file's size."""
-        appender = self._link.connection().appender(_args.path(path))
-        return appender.append, appender.size
+    def _open_append(self, path: str) -> tuple[str, Callable[[bytes], None], int]:
+        """The path that the name leads to, a call that appends there, and the size. A missing file is created."""
+        appender = self._link.connection().appender(_args.file_path(path))
+        return decode(appender.path), appender.append, appender.size
 
     def _copy_from(self, view: View, source: str, target: str) -> None:
         """Copies a file or a tree from a view of another container."""

@@ -172,7 +172,7 @@ class Writes(Reads):
             session.set_attrs(inner, mtime_ns=time.time_ns())
         else:
             # Unlike a put, it keeps a file that somebody makes meanwhile.
-            session.append(session._place(inner, "file").path, b"")
+            session._open_append(inner)
         self._settle(session)
 
     def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
@@ -185,7 +185,7 @@ class Writes(Reads):
         if not inner:
             session._is_known = True  # A container needs no making.
             return
-        place, there = session._place_to_make(inner, "directory")
+        place, there = session._directory_place(inner)
         if there and not exist_ok:
             raise _from_errno(errno.EEXIST, path)
         if not exist_ok:

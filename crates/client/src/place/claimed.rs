@@ -7,6 +7,7 @@ use plait_model::path::ancestors;
 use plait_protocol::Error;
 
 use super::Purpose;
+use super::checked::{is_linked, is_refusal};
 use crate::locks::BulkLocks;
 use crate::port::unexpected;
 use crate::walk::{Name, Place};
@@ -56,6 +57,7 @@ impl Session {
         let (mut paths, mut dirs) =
             (Vec::from_iter(names.iter().map(|name| name.path.clone())), BTreeSet::new());
         let deadline = self.port().now().saturating_add(self.1.timeout);
+        let mut is_checked = false;
         while self.port().now() < deadline {
             let mut holds: BTreeMap<_, _> =
                 paths.iter().cloned().zip(wanted.iter().map(|&(.., hold)| hold)).collect();
@@ -76,14 +78,23 @@ impl Session {
             match self.claim_for_writes(&Vec::from_iter(holds), &written, look).await {
                 Ok((mut claim, (places, needed))) => {
                     let found = Vec::from_iter(places.iter().map(|place| place.path.clone()));
-                    if (&found, &needed) == (&paths, &dirs) {
+                    let is_doubtful = !is_checked && places.iter().any(is_linked);
+                    if !is_doubtful && (&found, &needed) == (&paths, &dirs) {
                         claim.budget = budget;
                         return Ok((claim, places));
                     }
                     _ = claim.release_acknowledged().await;
                     (paths, dirs) = (found, needed);
+                    if is_doubtful {
+                        self.await_names().await?;
+                        is_checked = true;
+                    }
                 }
                 Err(Error::Exists(path)) if path.is_root() && !dirs.is_empty() => dirs.clear(),
+                Err(error) if !is_checked && is_refusal(&error) => {
+                    self.await_names().await?;
+                    is_checked = true;
+                }
                 Err(error) => return Err(error),
             }
         }
