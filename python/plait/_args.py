@@ -35,6 +35,13 @@ def path(value: Path) -> bytes:
         raise InvalidError(f"bad path {named!r}: {error.reason}") from None
 
 
+def file_path(value: Path) -> bytes:
+    """Likewise, but never the container's top."""
+    if not (named := path(value)):
+        raise InvalidError('bad path "": it is empty')
+    return named
+
+
 def local_path(value: Path) -> str:
     return os.fsdecode(_fspath(value))
 

@@ -23,9 +23,7 @@ from .errors import (
     DeniedError,
     Error,
     ExistsError,
-    InvalidError,
     IsDirectoryError,
-    NotDirectoryError,
     _from_errno,
 )
 
@@ -96,7 +94,7 @@ class Session(Reading, Historical):
 
     def _directory_place(self, path: Path) -> Place:
         """It looks again at a directory that is there, since another session may just have removed that."""
-        if not (place := self._place(path, "directory")).stat:
+        if not (place := self._place(path, "directory")).stat or self._link.cut:
             return place
         with contextlib.suppress(DeniedError):  # A reader may make sure of a directory too.
             self._link.connection().await_returned()

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use plait_model::query::{Detail, File};
+use plait_model::query::{Detail, File, Stat};
 use plait_model::{Moved, OrderKey, Piece, Position, Ranges, SessionId, limits};
 
 use crate::error::{Error, Result};
@@ -69,9 +69,9 @@ impl Reader<'_> {
             }
             _ => Moved::default(),
         };
-        let path = key::checked_path(name)?;
+        let (path, writers) = (key::checked_path(name)?, version.tally.writers());
         Ok(into_inode(version).map(|inode| File {
-            stat: inode.into_stat(path),
+            stat: Stat { writers, ..inode.into_stat(path) },
             pieces,
             moved,
             vouchers: Vec::new(),

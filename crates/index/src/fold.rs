@@ -244,6 +244,7 @@ impl Inode {
             dated,
             ties,
             digests: self.digests,
+            writers: Default::default(),
         }
     }
 

@@ -84,6 +84,7 @@ impl Descent {
             let Some(record) = records.take(row)? else { continue };
             found.newest.get_or_insert(key);
             if let Change::MovedAway(moved) = &record.change {
+                found.start.note_writer(&record);
                 found.start.positions.extend(record.positions());
                 found.last_rename =
                     found.last_rename.max(record.moved_data_lost.and(later_change.write)).max(Some(key));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use plait_model::change::meta_bytes;
 use plait_model::cut::condense;
+use plait_model::writers::Tally;
 use plait_model::{Change, Cut, OrderKey, Position, Ranges, Time};
 
 use crate::compat::truncations::is_overtaken;
@@ -100,6 +101,8 @@ pub struct Version {
     pub emptied: Vec<Emptying>,
     /// The records that decided it. After [`Version::settle`], in order, the highest of each log, and condensed.
     pub positions: Vec<Position>,
+    /// Of those records, and of the void ones.
+    pub tally: Tally,
     /// How many records were applied.
     pub records: usize,
     /// How many of them changed bytes that were there.
@@ -116,6 +119,7 @@ impl Version {
     /// Applies a record that is above all applied so far and is neither masked nor a rename.
     pub fn push(&mut self, mut record: Record, tuning: &Tuning) {
         debug_assert!(!matches!(record.change, Change::MovedAway(_)));
+        self.note_writer(&record);
         if record.is_metadata_only && matches!(record.change, Change::Put { .. }) {
             self.metadata_only_put = Some(record.key);
             self.undated_put = record.undated_loss.and(self.metadata_only_put).or(self.undated_put);
@@ -150,6 +154,10 @@ impl Version {
         self.positions.extend(record.positions());
         self.records += 1;
         self.tail.push(record);
+    }
+
+    pub fn note_writer(&mut self, record: &Record) {
+        record.positions().for_each(|it| self.tally.add(record.key, it.lane.author().site));
     }
 
     /// Takes the record's bytes, if a void truncation has seen them.

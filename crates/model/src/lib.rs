@@ -47,6 +47,7 @@ pub mod topology;
 pub mod usage;
 mod verb;
 pub mod wan;
+pub mod writers;
 pub mod xattr;
 
 pub use change::{Attrs, Block, Change, Kind, Meta, Moved, Piece};

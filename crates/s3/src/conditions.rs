@@ -28,7 +28,10 @@ fn date(text: &str) -> Option<Timestamp> {
 
 /// Whether the object is still the one that an `If-Range` names.
 pub fn is_same(if_range: &str, object: &Object) -> bool {
-    date(if_range).map_or_else(|| lists(if_range, object, false), |date| date == object.modified())
+    date(if_range).map_or_else(
+        || lists(if_range, object, false),
+        |date| date == object.modified() && object.is_unmodified_since(&date),
+    )
 }
 
 impl Conditions {
@@ -70,12 +73,12 @@ impl Conditions {
     pub fn admit_read(&self, object: &Object) -> Result<bool> {
         let holds = match (&self.matches, &self.unmodified_since) {
             (Some(list), _) => lists(list, object, false),
-            (None, since) => since.as_ref().is_none_or(|since| object.modified() <= *since),
+            (None, since) => since.as_ref().is_none_or(|since| object.is_unmodified_since(since)),
         };
         ensure!(holds, PreconditionFailed, "the object is not the one that the request expects");
         Ok(match (&self.none_matches, &self.modified_since) {
             (Some(list), _) => !lists(list, object, true),
-            (None, since) => since.as_ref().is_none_or(|since| object.modified() > *since),
+            (None, since) => since.as_ref().is_none_or(|since| !object.is_unmodified_since(since)),
         })
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
-use plait_client::{Attrs, Kind, Meta, Stat};
+use plait_client::{Attrs, Kind, Meta, Reader, Stat};
 use plait_model::{OrderKey, Time, path};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{ETag, Timestamp};
@@ -59,6 +59,8 @@ pub struct Object {
     pub digests: Digests,
     /// The last change to a link on the key's way, if there is one.
     linked: Option<OrderKey>,
+    /// See [`plait_client::Session::unordered_until`].
+    unordered_until: Option<Time>,
 }
 
 impl From<Stat> for Object {
@@ -73,14 +75,20 @@ impl From<Stat> for Object {
             digests: stored.unwrap_or_else(|| Digests { etag: etag(), ..Digests::default() }),
             stat,
             linked: None,
+            unordered_until: None,
         }
     }
 }
 
 impl Object {
+    /// As `view` has found it, behind links that last changed at `linked`.
+    pub fn found(view: &Reader, stat: Stat, linked: Option<OrderKey>) -> Self {
+        Self { unordered_until: view.session().unordered_until(&stat), ..stat.into() }.through_links(linked)
+    }
+
     /// As a key shows it that leads through links. That has an ETag and a time of its own: a client that took it for a
     /// copy of the file would move the file there by deleting it.
-    pub fn through_links(mut self, linked: Option<OrderKey>) -> Self {
+    fn through_links(mut self, linked: Option<OrderKey>) -> Self {
         if linked.is_some() {
             let (etag, mut md5) = (&self.digests.etag, Md5::new());
             md5.update(etag.as_bytes());
@@ -92,11 +100,16 @@ impl Object {
 
     /// When its key last changed. Unlike an mtime, that never goes back when other bytes take the key.
     fn changed(&self) -> Time {
-        self.stat.last.max(self.linked).unwrap_or_default().time
+        self.stat.last.max(self.linked).unwrap_or_default().time.max(self.unordered_until.unwrap_or_default())
     }
 
     pub fn modified(&self) -> Timestamp {
         timestamp(self.changed())
+    }
+
+    /// Its own date is no proof if a late write may have changed it under that date.
+    pub fn is_unmodified_since(&self, date: &Timestamp) -> bool {
+        self.modified() < *date || (self.modified() == *date && self.unordered_until.is_none())
     }
 
     /// Its metadata, less what a client has stored about other bytes.

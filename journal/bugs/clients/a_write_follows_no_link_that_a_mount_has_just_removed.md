@@ -10,6 +10,9 @@ had led to, and left `latest` missing, within three tries. A session's `writer` 
 **Cause.** These calls resolve the name with a view that has only what is published, and then claim only the path that it led to. The link's own name is never claimed, so no grant brings its removal.
 See `_pipe_all`, `Session.writer` and `change_attrs`.
 
-**Fix.** Open. Pass the mount's token.
+**Fix.** A writer whose look passes a link, or is refused, waits until its views have all that the site has acknowledged, and looks again. That is in the three functions through which all writers by name look.
+Claiming the given name too would not do: a link can be one of its directories, or be reached through another link. A `delete` below the link had removed the former target in the same way.
 
-**Test.** The case of this name, expected to fail.
+**Cost.** Such a write asks every node once. A `pipe` through a link took 16 to 18 ms, against 15 to 16. These are medians of 41 calls in two runs, with development builds and three nodes on a machine with a load of 65.
+
+**Test.** The case of this name.

@@ -9,6 +9,8 @@ symbolic link to a directory too. A session's `symlink` likewise replaced a new 
 
 **Cause.** Both look at what is published, and then write with no claim. `Session::appender` makes a missing file by a plain append. `_place_to_make` looks again only at a name that seems taken.
 
-**Fix.** Open. Pass the mount's token.
+**Fix.** Both look and write under a shared claim of the name. So do `truncate` and fsspec's `touch`, which had the same fault.
 
-**Test.** The case of this name, expected to fail.
+**Cost.** They need most of the name's voters. Each took 0.5 to 3 ms longer, in [the same runs](a_write_follows_no_link_that_a_mount_has_just_removed.md).
+
+**Test.** The case of this name.

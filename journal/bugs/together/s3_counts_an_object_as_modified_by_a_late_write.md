@@ -6,6 +6,18 @@
 
 **Cause.** The date is that of the last write that counts. The late put made the append void.
 
-**Fix.** Open. Nothing was built. Counting void writes would keep the date from going back, but it would not rise, since no record is later than the append. That takes the time of a record's arrival, which no index stores. Never answering 304 would leave `If-Unmodified-Since` wrong. Validate with `If-None-Match`.
+**Fix.** A look-up tells whether several sessions have written to the file since its last put or delete, at which sites, and when last. Void writes and renames count. If one was at another site, that time is the object's date, so it does not go back.
+Only such a file can change without a later write. So its own date proves nothing, and a condition with exactly that date takes it as modified. One session's writes show in order, and a put hides all that is earlier.
 
-**Test.** The case of this name, expected to fail.
+| Option | Why not |
+| --- | --- |
+| Date the object by a record's arrival | No index stores that, and a rebuilt one could not know it. |
+| Add a second for a late write | The next late write would not show. |
+| Distrust only writes that the last writer had not seen | A third site can get them after the last all the same. |
+| Ask for the path's history | A listing would need a call for each key, and history ends. |
+
+**Cost.** With the date of such an object, `If-Modified-Since` and `If-Range` send all of it and `If-Unmodified-Since` fails, also if nothing has changed. A void write moves its date. A `Stat` is two bytes longer, or about ten for such a file.
+
+**Still open.** A late write can point a link on the key's way at an older file. The date then goes back, since nothing at the new target tells of the old one. To distrust every date behind a link would mend the conditions only, and fail them at a single site too. That was not built.
+
+**Test.** The case of this name. With `link` it is expected to fail.

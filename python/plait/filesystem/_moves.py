@@ -106,7 +106,8 @@ class Moves(Writes):
         """As `shutil.move`, for each source. All are checked first, and each is atomic within a container."""
         path1, path2 = self._after_failed_writes(path1), path2 if is_one(path2) else list(path2)
         # The plan depends on what has each name, and is made before any claim.
-        for container in self._by_container([it for end in (path1, path2) for it in ([end] if is_one(end) else end)]):
+        names = [name for end in (path1, path2) for name in ([end] if is_one(end) else end)]
+        for container in self._by_container(names):
             self._sessions.on(container)._link.connection().await_returned()
         with self._as_one_call() as fs:
             ends = list(fs._ends(path1, path2))

@@ -53,7 +53,7 @@ class SharedSession(Session):
         return self._view_of(self._link.connection().refreshed_view(), _args.seconds(timeout))
 
     def _open_append(self, path: str) -> tuple[str, Callable[[bytes], None], int]:
-        """The path that the name leads to, a call that appends there, and the size. A missing file is created."""
+        """Where the name leads, a call that appends there, and the size. A missing file is created."""
         appender = self._link.connection().appender(_args.file_path(path))
         return decode(appender.path), appender.append, appender.size
 

@@ -1,5 +1,4 @@
-# xfail sometimes
-# also: mkdir; xfail sometimes
+# also: mkdir
 """fsspec saves a file once a mount's `rmdir` of that name has returned, and a session's `mkdir` works after `unlink`.
 
 The control waits for the removal's publication first.

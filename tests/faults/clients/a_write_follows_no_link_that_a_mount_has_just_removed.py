@@ -1,10 +1,10 @@
-# xfail sometimes
-# also: writer; xfail sometimes
-# also: below; xfail sometimes
-# also: set_attrs; xfail sometimes
+# also: writer
+# also: below
+# also: set_attrs
+# also: below delete
 """Once a mount's `unlink` of a symbolic link has returned, a write to that name spares the file that the link led to.
 
-The write is fsspec's `pipe`, a session's `writer` or `set_attrs`, or a `pipe` below a link to a directory.
+The write is fsspec's `pipe`, a session's `writer` or `set_attrs`, or a `pipe` or `delete` below a link to a directory.
 The control waits for the removal's publication first.
 """
 
@@ -25,13 +25,15 @@ def write(link):
             file.write(b"new")
     elif "set_attrs" in sys.argv:
         session.set_attrs(link, mode=0o600)
+    elif "delete" in sys.argv:
+        session.delete(f"{link}/result")
     else:
         fs.pipe(f"c/{link}/result" if "below" in sys.argv else f"c/{link}", b"new")
 
 
 def state(path):
     session.wait_for(session.token())
-    return session.get(path), oct(session.stat(path).mode)
+    return session.exists(path) and (session.get(path), oct(session.stat(path).mode))
 
 
 for number in range(40):

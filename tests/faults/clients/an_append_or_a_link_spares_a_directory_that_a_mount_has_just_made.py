@@ -1,7 +1,7 @@
-# xfail sometimes
-# also: symlink; xfail sometimes
-# also: over-link; xfail sometimes
-"""Once a mount's `mkdir` has returned, fsspec's mode "a" and a session's `symlink` do not replace that directory.
+# also: symlink
+# also: over-link
+# also: truncate
+"""Once a mount's `mkdir` has returned, fsspec's mode "a" and a session's `symlink` and `truncate` do not replace that directory.
 
 With `over-link`, the mount makes a symbolic link to a directory. The control waits for the publication first.
 """
@@ -21,6 +21,8 @@ session, kind = fs.session("c"), "symlink" if "over-link" in sys.argv else "dire
 def write(name):
     if "symlink" in sys.argv:
         return session.symlink("data/file", name)
+    if "truncate" in sys.argv:
+        return session.truncate(name, 0)
     with fs.open(f"c/{name}", "ab") as file:
         file.write(b"line\n")
 

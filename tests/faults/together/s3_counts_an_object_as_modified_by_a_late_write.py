@@ -1,11 +1,10 @@
-# xfail
-"""`If-Modified-Since` does not say "not modified" of bytes that another site's late write has changed.
-
-In the control, that write is the later one.
-"""
+# also: link; xfail
+"""No condition on a date says "not modified" of bytes that another site's late write has changed, and the date does not
+go back. The late write voids a later append, or lands under one. With `link`, it points a link at an older file."""
 
 import sys
 import time
+from datetime import timedelta
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "s3"))
@@ -14,25 +13,36 @@ import fsspec
 from _s3 import body, client
 from rig import at, check, dev, up, verdict
 
+WANTED = {"link": b"new\n"} if "link" in sys.argv else {"voided": b"new\n", "log": b"old\nnew\nmore\n"}
+
 up("--s3", sites="arden,brisk")
 arden, s3 = at(container="bkt", timeout=100), client()
-arden.put("table", b"old\n")
+arden.put_many({"voided": b"old\n", "log": b"old\n", "local": b"old\n", "older": b"new\n"})
+arden.symlink("log", "link")
 brisk = at("brisk", "bkt", after=arden.token(), timeout=100)
 dev("partition", "brisk")
-if "control" not in sys.argv:
-    brisk.put("table", b"new\n")
+brisk.put("voided", b"new\n")
+brisk.append("log", b"new\n")
+brisk.symlink("older", "link")
 time.sleep(2)  # The header has whole seconds.
-with fsspec.open("plait://bkt/table", "ab") as file:
-    file.write(b"more\n")
-cached = s3.head_object(Bucket="bkt", Key="table")["LastModified"]
-time.sleep(2)
-if "control" in sys.argv:
-    brisk.put("table", b"new\n")
+for key in ("voided", "log", "local"):
+    with fsspec.open(f"plait://bkt/{key}", "ab") as file:
+        file.write(b"more\n")
+cached = {key: s3.head_object(Bucket="bkt", Key=key)["LastModified"] for key in (*WANTED, "local")}
 dev("heal")
 arden.wait_for(brisk.token(), 100)
-check("the object (control)", body(s3, "table") == b"new\n", body(s3, "table"))
-date = s3.head_object(Bucket="bkt", Key="table")["LastModified"]
-check("Last-Modified", date >= cached, f"{cached} and then {date}")
-got = body(s3, "table", IfModifiedSince=cached)
-check("If-Modified-Since", got == b"new\n", got)
-verdict("a date that does not go back, and the new bytes")
+
+listed = {it["Key"]: it["LastModified"] for it in s3.list_objects_v2(Bucket="bkt")["Contents"]}
+for key, wanted in WANTED.items():
+    check(f"{key} (control)", body(s3, key) == wanted, body(s3, key))
+    date = s3.head_object(Bucket="bkt", Key=key)["LastModified"]
+    check(f"{key}'s Last-Modified", listed[key] == date >= cached[key], f"{cached[key]} and then {date}")
+    got = [
+        body(s3, key, IfModifiedSince=cached[key]),
+        body(s3, key, IfUnmodifiedSince=cached[key]),
+        body(s3, key, IfModifiedSince=date + timedelta(seconds=1)),
+    ]
+    check(f"{key}'s conditions", got == [wanted, "PreconditionFailed", "304"], got)
+got = body(s3, "local", IfModifiedSince=cached["local"])
+check("a file that only this site has changed (control)", got == "304", got)
+verdict("dates that do not go back, and the new bytes")

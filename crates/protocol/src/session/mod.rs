@@ -197,6 +197,11 @@ impl<W> Session<W> {
         OrderKey { time: self.past.time(), session: self.id }
     }
 
+    /// `None` until a node has welcomed it.
+    pub fn site(&self) -> Option<plait_model::SiteId> {
+        self.past.site
+    }
+
     /// Names the acknowledged part of the log.
     pub fn token(&self) -> Token {
         Token {

@@ -62,7 +62,7 @@ pub struct Past {
     cache_at: Option<Arc<Cut>>,
     pub(super) zone: ZoneChoice,
     /// The id of the site whose cuts `basis` names.
-    site: Option<SiteId>,
+    pub(super) site: Option<SiteId>,
     /// It began under another id of the site.
     has_moved: bool,
     /// See [`plait_model::text::Token::foreign`].
