@@ -1,4 +1,3 @@
-# xfail sometimes
 """Locks hold through one node's death and restart, so no holder is told that its lock has expired.
 
 Programs in two mounts take turns with `flock`. A node is killed only once `health --strict` passes. The control kills none.

@@ -30,6 +30,8 @@ struct Entry {
     settled_by: u64,
     /// The number of the proof that its hold waits for.
     proven_by: u64,
+    /// The first and last grant of the last hold that stood until its session gave it up.
+    released: Option<(Version, Version)>,
 }
 
 #[derive(Default)]
@@ -57,7 +59,8 @@ pub struct Table {
 
 impl Table {
     fn entry(&mut self, lock: LockId, session: SessionId) -> &mut Entry {
-        let new = Entry { hold: Hold::default(), heard: self.clock, settled_by: 0, proven_by: 0 };
+        let new =
+            Entry { hold: Hold::default(), heard: self.clock, settled_by: 0, proven_by: 0, released: None };
         self.entries.entry((lock, session)).or_insert(new)
     }
 
@@ -96,6 +99,13 @@ impl Table {
     fn knows(&self, lock: LockId, session: SessionId, granted: Version) -> bool {
         let grants = self.entries.get(&(lock, session)).and_then(|entry| entry.hold.grants);
         grants.is_some_and(|(first, last)| (first..=last).contains(&granted))
+    }
+
+    /// A session that moves sends a release again, and the voter may by then have taken its next want.
+    fn has_released(&self, key: (LockId, SessionId), version: Version, granted: Option<Version>) -> bool {
+        let later = self.entries.get(&key).filter(|entry| version < entry.hold.version);
+        let released = later.and_then(|entry| entry.released.zip(granted));
+        released.is_some_and(|((first, last), granted)| (first..=last).contains(&granted))
     }
 
     pub fn vote(&mut self, lock: LockId, session: SessionId, question: Question) -> Verdict {
@@ -291,6 +301,7 @@ impl Table {
             return Verdict::NotYet;
         }
         let verdict = match want {
+            None if self.has_released((lock, session), version, granted) => Verdict::Yes(Handover::default()),
             _ if !is_known => Verdict::Unknown,
             Some(want) => self.judge(lock, session, want),
             None => Verdict::Yes(Handover::default()),
@@ -333,6 +344,9 @@ impl Table {
         if held.is_empty() && !lock.0.is_on_file() && hold.expired.is_none() {
             // What it wrote, if anything, is acknowledged, and the next holder waits for that.
             hold.time = 0;
+        }
+        if held.is_empty() && granted.is_some() {
+            entry.released = hold.grants;
         }
         (entry.heard, hold.spans) = (clock, held);
         if let (Some(want), Verdict::Yes(_)) = (want, &verdict) {
