@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use plait_model::SiteId;
 use plait_model::topology::{Placement, ZoneId};
+use plait_model::{NodeId, SiteId};
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::wan::Demands;
 
@@ -21,6 +21,15 @@ impl Node {
         let is_new = std::mem::replace(&mut self.greeted, present) != present;
         (is_new && self.cx.cluster_topology().placement != Placement::default())
             .then(|| self.cx.topology_message())
+    }
+
+    /// The owner has refused a node whose topology gives it a former address. Whether the move is confirmed, so that the node
+    /// may be told: a file from a stale deployment directory must not silence anyone.
+    pub fn heard_from_former_address(&mut self, node: NodeId) -> bool {
+        let cx = &mut self.cx;
+        // It may be the new machine, with an old file.
+        cx.send_topology(node);
+        cx.is_caught_up() && (node.site == cx.me().site || cx.zone() != ZoneId::EMPTY)
     }
 
     /// The owner has found that the disk comes from a backup. It says so before the first input.

@@ -57,11 +57,19 @@ pub async fn serve(
         request => request?,
     };
     let Some(first) = first else { return Ok(()) };
+    drop(main.router.has_asked.subscribe().wait_for(|&it| it).await);
+    if main.router.stands_aside() {
+        return Ok(());
+    }
     let placed = if let Request::Hello(hello) = &first { main.zones.for_session(main, hello) } else { None };
     let (shared, (replier, replies)) = (placed.as_ref().unwrap_or(main), mpsc::unbounded_channel());
     let conn = shared.connect(who, replier.clone());
     let serving = converse(shared, (conn, first), (stream, input, output), (replier, replies), meter, seat);
-    let result = shared.clone().until_closed(serving).await;
+    let result = tokio::select! {
+        biased;
+        () = shared.router.withdrawal() => None,
+        result = shared.clone().until_closed(serving) => result,
+    };
     shared.disconnect(conn);
     result.unwrap_or(Ok(()))
 }

@@ -24,7 +24,7 @@ use crate::metrics::{self, COUNTERS};
 use crate::naps::Caller;
 use crate::shared::Shared;
 use crate::threads::{Kind, Seat};
-use crate::{clients, crowd, gateway, receipts, runs, sides, version};
+use crate::{clients, crowd, gateway, moved, receipts, runs, sides, version};
 
 pub async fn accept(shared: Arc<Shared>, listener: TcpListener, own: Identity, descriptors: Descriptors) {
     loop {
@@ -146,53 +146,71 @@ pub async fn serve_node(
             return Ok(());
         }
     };
+    let (origin, opening) = match input.next().await? {
+        Some(Opening::Origin(origin)) => (Some(origin), input.next().await?),
+        opening => (None, opening),
+    };
+    let (zone, opening) = match opening {
+        Some(Opening::Zone(route)) => (Some(route), input.next().await?),
+        opening => (None, opening),
+    };
+    let seat = seat.filter(|_| matches!(opening, Some(Opening::Direct)));
+    let route = match opening {
+        Some(Opening::Direct) => None,
+        Some(Opening::Routed(route)) => Some(route),
+        Some(Opening::Spare) => {
+            drop((input, back));
+            shared.router.spares.keep(node, stream);
+            return Ok(());
+        }
+        Some(Opening::Side) => {
+            drop((input, back));
+            if let Some((shared, from)) =
+                addressee(shared, node, zone).await.filter(|_| node.site == shared.me.site)
+            {
+                let (router, threads) = (shared.router.clone(), shared.threads.clone());
+                let helping = shared.clone().until_closed(sides::help(shared, from, stream));
+                threads.spawn_as(Kind::Helper, async move {
+                    drop(router.while_at((node, origin), helping).await)
+                });
+            }
+            return Ok(());
+        }
+        Some(Opening::Zone(_) | Opening::Origin(_)) | None => return Ok(()),
+    };
     let mut topologies = shared.router.topology.subscribe();
     // A removed node may still speak for itself, and so be told. It may no longer speak for others.
     let removal = async move {
         drop(topologies.wait_for(|topology| topology.is_removed(node)).await);
         Ok(())
     };
-    let (zone, opening) = match input.next().await? {
-        Some(Opening::Zone(route)) => (Some(route), input.next().await?),
-        opening => (None, opening),
-    };
-    let seat = seat.filter(|_| matches!(opening, Some(Opening::Direct)));
-    match opening {
-        Some(Opening::Direct) if node.site != shared.router.me.site && version == wire::VERSION => {
-            tokio::select! {
+    let speaks_for_another = route.is_some_and(|route| route.from != node);
+    let serving = async {
+        match route {
+            None if node.site != shared.router.me.site && version == wire::VERSION => tokio::select! {
                 biased;
                 ended = receipts::give(back, &read, false) => ended,
                 ended = receive(shared, (node, zone), version, input, seat) => ended,
-            }
+            },
+            None => receive(shared, (node, zone), version, input, seat).await,
+            Some(route) if route.to == shared.router.me => tokio::select! {
+                biased;
+                ended = removal, if speaks_for_another => ended,
+                ended = receive(shared, (route.from, zone), version, input, None) => ended,
+                ended = receipts::give(back, &read, true) => ended,
+            },
+            Some(route) => tokio::select! {
+                biased;
+                ended = removal, if speaks_for_another => ended,
+                ended = gateway::pass_on(&shared.router, version, zone, route, tokio::io::join(input.into_rest(), back)) => ended,
+            },
         }
-        Some(Opening::Direct) => receive(shared, (node, zone), version, input, seat).await,
-        Some(Opening::Routed(route)) if route.to == shared.router.me => tokio::select! {
-            biased;
-            ended = removal, if route.from != node => ended,
-            ended = receive(shared, (route.from, zone), version, input, None) => ended,
-            ended = receipts::give(back, &read, true) => ended,
-        },
-        Some(Opening::Routed(route)) => tokio::select! {
-            biased;
-            ended = removal, if route.from != node => ended,
-            ended = gateway::pass_on(&shared.router, version, zone, route, tokio::io::join(input.into_rest(), back)) => ended,
-        },
-        Some(Opening::Spare) => {
-            drop((input, back));
-            shared.router.spares.keep(node, stream);
-            Ok(())
-        }
-        Some(Opening::Side) => {
-            drop((input, back));
-            if let Some((shared, node)) =
-                addressee(shared, node, zone).await.filter(|_| node.site == shared.me.site)
-            {
-                let helping = shared.clone().until_closed(sides::help(shared.clone(), node, stream));
-                shared.threads.spawn_as(Kind::Helper, helping.map(drop));
-            }
-            Ok(())
-        }
-        Some(Opening::Zone(_)) | None => Ok(()),
+    };
+    match shared.router.while_at((node, origin), serving).await {
+        Ok(ended) => ended,
+        // A gateway would pass the answer on to a node that it is not meant for.
+        Err(_) if speaks_for_another => Ok(()),
+        Err(version) => moved::turn_away(shared, node, version, stream).await,
     }
 }
 

@@ -16,6 +16,7 @@ mod inbox;
 mod keys;
 mod lookups;
 mod metrics;
+mod moved;
 mod naps;
 mod outbound;
 mod process;
@@ -96,6 +97,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     let (node, version) = (config.topology.node_name(config.id), env!("CARGO_PKG_VERSION"));
     tracing::info!(node, address = %config.bind, version, "serving");
     tokio::spawn(inbound::accept(shared.clone(), listener, config.identity.clone(), descriptors));
+    tokio::spawn(shared.router.clone().ask_neighbours());
     tokio::spawn(reverse_dial::keep_spares_open(shared.clone()));
     tokio::spawn(cpu::meter(shared.clone(), cores()));
     tokio::spawn(systemd::report(shared.clone()));

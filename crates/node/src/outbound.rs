@@ -119,7 +119,20 @@ impl Peers {
             && bulk.map(|(_, link)| link.queued.load(Relaxed)).sum::<usize>() > MOST_FETCHED
     }
 
+    /// Old machines must form no majority among themselves, nor use connections that name no origin. All else is refused,
+    /// and each refusal sends the topology to the new address.
+    fn may_send_from_aside(&self, to: NodeId, message: &Message) -> bool {
+        match message {
+            Message::Topology(_) | Message::Introduction(_) => true,
+            Message::Lasting(_) => false,
+            _ => to.site != self.sender.site,
+        }
+    }
+
     pub fn send(&mut self, threads: &Threads, to: NodeId, channel: Channel, message: Message) {
+        if self.sender.router.stands_aside() && !self.may_send_from_aside(to, &message) {
+            return;
+        }
         if channel == Channel::Bulk && matches!(message, Message::Fetched { .. }) && self.is_crowded(to) {
             return;
         }
@@ -171,8 +184,9 @@ async fn deliver(router: Arc<Router>, node: NodeId, hops: Vec<Hop>, mut queue: Q
     };
     let (mut warned, is_far) = (false, node.site != router.me.site);
     while let Some(first) = queue.next().await {
-        let result =
-            async { carry(router.connect(hops.clone()).await?, (opening, is_far), first, &mut queue).await };
+        let result = async {
+            carry(&router, router.connect(hops.clone()).await?, (opening, is_far), first, &mut queue).await
+        };
         let Err(error) = result.await else { return };
         if tls::is_rejection(&error) && !std::mem::replace(&mut warned, true) {
             let error = tls::explain_rejection(&error);
@@ -186,6 +200,7 @@ async fn deliver(router: Arc<Router>, node: NodeId, hops: Vec<Hop>, mut queue: Q
 
 /// `Ok` once the link is no longer wanted.
 async fn carry(
+    router: &Router,
     stream: tls::Stream,
     (opening, is_far): (Opening, bool),
     first: Message,
@@ -202,8 +217,11 @@ async fn carry(
     });
     tokio::select! {
         biased;
-        sent = send_all(gateway::open(output, version, queue.zone, opening)?, first, queue) => sent,
-        ended = receipts::expect(input, &written, matches!(opening, Opening::Routed(_))) => ended,
+        sent = send_all(gateway::open(output, version, router.origin(), queue.zone, opening)?, first, queue) => sent,
+        ended = receipts::expect(input, &written, matches!(opening, Opening::Routed(_))) => {
+            router.note_move(ended?);
+            Err(io::Error::other("this node has been moved"))
+        }
     }
 }
 

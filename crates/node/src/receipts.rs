@@ -14,6 +14,8 @@ use tokio::time::{sleep, timeout};
 
 const BEAT: u8 = 0;
 const RECEIPT: u8 = 1;
+/// Ends any connection whose sender has been [moved](crate::moved). A topology's version follows.
+const MOVED: u8 = 2;
 const BEAT_EVERY: Duration = Duration::from_millis(500);
 const SILENCE: Duration = Duration::from_millis(2500);
 /// The first beat waits for the gateways' own dials too.
@@ -37,22 +39,30 @@ pub async fn give(mut back: impl AsyncWrite + Unpin, read: &Notify, beats: bool)
     }
 }
 
-/// The sender's part, where `written` is told of each write that calls for a receipt. It returns only with an error.
-pub async fn expect(mut back: impl AsyncRead + Unpin, written: &Notify, beats: bool) -> io::Result<()> {
+pub async fn tell_of_move(mut back: impl AsyncWrite + Unpin, version: u64) -> io::Result<()> {
+    back.write_all(&[&[MOVED][..], &version.to_be_bytes()].concat()).await?;
+    back.flush().await
+}
+
+/// The sender's part, where `written` is told of each write that calls for a receipt. It returns only with an error, or
+/// with the version of a topology that has moved the sender.
+pub async fn expect(mut back: impl AsyncRead + Unpin, written: &Notify, beats: bool) -> io::Result<u64> {
     let mut patience = if beats { FIRST_SILENCE } else { Duration::MAX };
     loop {
         let receipt = async {
             loop {
                 let sign = timeout(patience, back.read_u8()).await??;
                 patience = if beats { SILENCE } else { patience };
-                if sign == RECEIPT {
-                    return io::Result::Ok(());
+                if sign != BEAT {
+                    return io::Result::Ok(sign);
                 }
             }
         };
         tokio::select! {
             biased;
-            receipt = receipt => receipt?,
+            sign = receipt => if sign? == MOVED {
+                return timeout(SILENCE, back.read_u64()).await?;
+            },
             () = written.notified().then(|()| sleep(STALLED_AFTER)) => {
                 return Err(io::Error::new(io::ErrorKind::TimedOut, "its bytes do not arrive"));
             }

@@ -54,7 +54,7 @@ async fn keep_one_open(shared: Arc<Shared>, far: NodeId) {
 async fn offer(router: &Router, far: NodeId) -> io::Result<Stream> {
     let mut stream = router.connect(router.hops(far, 0)).await?;
     // Whoever takes it says which version it speaks.
-    gateway::open(&mut stream, lasting::VERSION, None, Opening::Spare)?.flush().await?;
+    gateway::open(&mut stream, lasting::VERSION, None, None, Opening::Spare)?.flush().await?;
     stream.read_u8().await?;
     ring(&mut stream).await?;
     Ok(stream)

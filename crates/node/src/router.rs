@@ -36,6 +36,10 @@ pub struct Hop {
 pub struct Router {
     pub me: NodeId,
     pub topology: watch::Sender<Arc<Topology>>,
+    /// The last version of the topology for which another node has [turned this one away](crate::moved), or 0.
+    pub moved_by: watch::Sender<u64>,
+    /// Whether it has [asked its neighbours](Self::ask_neighbours) about that.
+    pub has_asked: watch::Sender<bool>,
     pub spares: Spares,
     dialer: Dialer,
     routes: BTreeMap<NodeId, String>,
@@ -46,6 +50,8 @@ impl Router {
         Self {
             me: config.id,
             topology: watch::Sender::new(Arc::new(config.topology.clone())),
+            moved_by: watch::Sender::new(0),
+            has_asked: watch::Sender::new(false),
             spares: Spares::default(),
             dialer: Dialer::new(&config.identity),
             routes: config.routes.clone(),

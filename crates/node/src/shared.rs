@@ -223,6 +223,11 @@ impl Shared {
         self.identity.policy()
     }
 
+    /// See [`Node::heard_from_former_address`].
+    pub fn heard_from_former_address(self: &Arc<Self>, node: NodeId) -> bool {
+        self.step(|core, _| core.node.heard_from_former_address(node))
+    }
+
     pub fn has_revocations(&self) -> bool {
         self.core().has_revocations
     }

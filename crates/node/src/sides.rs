@@ -107,7 +107,9 @@ async fn open(shared: &Shared, node: NodeId) -> io::Result<Stream> {
         shared.zone.is_placed().then_some(ZoneRoute { zone: shared.zone, from: node.site, to: node.site });
     let hops = shared.router.hops(NodeId { site: shared.router.me.site, ..node }, 0);
     let mut stream = shared.router.connect(hops).await?;
-    gateway::open(&mut stream, plait_protocol::wire::VERSION, zone, Opening::Side)?.flush().await?;
+    gateway::open(&mut stream, plait_protocol::wire::VERSION, shared.router.origin(), zone, Opening::Side)?
+        .flush()
+        .await?;
     Reader::new(&mut stream).next::<Help>().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
     Ok(stream)
 }

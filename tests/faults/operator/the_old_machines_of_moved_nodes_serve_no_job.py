@@ -1,38 +1,12 @@
-# xfail sometimes
 """Two of a site's three nodes are stopped, copied to other machines, and given those addresses by `apply`. Their old machines then
 start again, with no partition. Jobs still have the first client file, which also lists the node that stayed. No job may miss a
 published file, and each put that succeeds must show at the site. In the control only one old machine starts."""
 
-import re
-import shutil
-import subprocess
 import sys
 import time
 
-from rig import CLUSTER, TMP, A, at, attempt, check, config, kill, now, refused, run, spawn, up, verdict
-
-
-def start_from(folder):
-    return spawn(["plait", "node", "--config", folder / "node.toml"], stderr=subprocess.DEVNULL)
-
-
-def move(nodes):
-    kill(*nodes)
-    topology = CLUSTER / "topology.toml"
-    for node in nodes:
-        (CLUSTER / node).rename(TMP / node)
-        shutil.copytree(TMP / node, CLUSTER / node, ignore=shutil.ignore_patterns("log", "pid"))
-        old = re.search(r'bind = (".*")', (TMP / node / "node.toml").read_text())[1]
-        for file in topology, CLUSTER / node / "node.toml":
-            file.write_text(file.read_text().replace(old, old.replace("127.0.0.1", "127.0.0.2")))
-    topology.write_text(topology.read_text().replace("version = 1", "version = 2"))
-    apply = ["plait", "admin", "apply", CLUSTER, "--yes"]
-    assert any(run(*apply).returncode == 0 or time.sleep(1) for _ in range(20))
-    for node in nodes:
-        start_from(CLUSTER / node)
-    run("plait", "credential", CLUSTER, "arden", "new", "--write-all", check=True)
-    run("plait", "--config", config("arden.new"), "health", "--strict", "--wait", "100", check=True)
-
+from _moves import move, start_from
+from rig import TMP, A, at, attempt, check, config, now, refused, run, up, verdict
 
 up(nodes=3)
 with at() as session:

@@ -39,6 +39,16 @@ pub enum Opening {
     Side,
     /// Comes before one of those, on a connection between the nodes of a placed zone.
     Zone(ZoneRoute),
+    /// Comes before all others, between nodes of one release. A gateway sends its own.
+    Origin(Origin),
+}
+
+/// Where the node that dials is, by its own topology.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    pub topology_version: u64,
+    /// Its checksum.
+    pub address: u32,
 }
 
 /// A zone, and the ids that the two ends' sites have there.
