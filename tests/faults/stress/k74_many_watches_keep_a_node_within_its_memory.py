@@ -1,4 +1,3 @@
-# xfail sometimes
 # heavy
 """3,000 sessions, half of the brief's, each watch a folder. Their jobs are suspended for a few seconds, as a scheduler does.
 Meanwhile one rename moves 4,000 files with some metadata into that folder. No node may grow past 1 GiB; it may make the

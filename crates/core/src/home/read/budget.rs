@@ -106,16 +106,21 @@ impl<T> Budget<T> {
         }
     }
 
+    fn held_by(&self, conn: ConnId) -> usize {
+        self.accounts.get(&conn).map_or(0, |account| account.held)
+    }
+
+    /// Whether `cost` fits within the limits, and passes nobody who waits.
+    pub fn has_room(&self, conn: ConnId, container: &Container, cost: usize) -> bool {
+        self.waiters == 0
+            && fits(self.held, cost, self.limits.node)
+            && fits(self.tenants.get(container).map_or(0, |tenant| tenant.held), cost, self.limits.container)
+            && fits(self.held_by(conn), cost, self.limits.connection)
+    }
+
     /// Charges `cost`, unless the work has to [`Self::wait`].
     pub fn try_charge(&mut self, conn: ConnId, container: &Container, cost: usize) -> bool {
-        let Self { limits, held, waiters, .. } = *self;
-        let own = self.accounts.get(&conn).map_or(0, |account| account.held);
-        let has_room = || {
-            fits(held, cost, limits.node)
-                && fits(self.tenants.get(container).map_or(0, |tenant| tenant.held), cost, limits.container)
-                && fits(own, cost, limits.connection)
-        };
-        let may_go = own + cost <= limits.assured || (waiters == 0 && has_room());
+        let may_go = self.held_by(conn) + cost <= self.limits.assured || self.has_room(conn, container, cost);
         self.charge(conn, container, if may_go { cost } else { 0 });
         may_go
     }

@@ -45,6 +45,8 @@ pub struct Reading {
     /// About how much memory it holds while it waits.
     pub weight: usize,
     pub charged: Cost,
+    /// It is a watch that has found more changes than there was memory for.
+    has_long_page: bool,
     pub container: Container,
     basis: Basis,
     ticket: Option<Ticket>,
@@ -132,6 +134,7 @@ impl Reading {
             since: now,
             weight: weigh(&basis, &at, &read),
             charged: Cost::default(),
+            has_long_page: false,
             container,
             basis,
             ticket,

@@ -299,6 +299,16 @@ impl Reads {
             },
             Step::Done(result) => {
                 let Some(mut reading) = self.stop(id) else { return };
+                // One change can wake every connection at once, so a watch has no assured share.
+                if let Some(bytes) = result.as_ref().ok().and_then(|value| reading.uncharged_page(value)) {
+                    let (caller, container) = (reading.caller, reading.container.clone());
+                    if !self.budgets.bytes.has_room(caller.0, &container, bytes) {
+                        self.budgets.bytes.wait(caller, &container, reading.put_off_page(), (reading, None));
+                        return cx.wake_now();
+                    }
+                    self.budgets.bytes.charge(caller.0, &container, bytes);
+                    reading.charged.bytes = bytes;
+                }
                 self.budgets.done.push((reading.caller.0, std::mem::take(&mut reading.charged)));
                 if result.as_ref().is_ok_and(|value| reading.waits_on(cx.now(), value)) {
                     return self.subscribe(cx, reading);

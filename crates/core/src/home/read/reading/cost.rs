@@ -32,6 +32,7 @@ impl Reading {
                 Cost { look_ups: paths.len() * LOOK_UP, bytes: 0 }
             }
             // A watch's first page at each cut is paced, and mostly short.
+            Read::Changes { .. } if self.has_long_page => Cost { look_ups: 0, bytes: PAGE },
             Read::List { .. } | Read::Changes { since: None, .. } | Read::Changes { after: Some(_), .. } => {
                 Cost { look_ups: 0, bytes: PAGE }
             }
@@ -42,6 +43,19 @@ impl Reading {
             | Read::Search(..) => Cost { look_ups: 0, bytes: PAGE },
             _ => Cost::default(),
         }
+    }
+
+    /// The size of a watch's page, if that is long and has not been charged for.
+    pub fn uncharged_page(&self, value: &Value) -> Option<usize> {
+        let Value::Changes(pages) = value else { return None };
+        Some(pages.encoded_len()).filter(|&bytes| bytes > SMALL_REPLY && self.charged.bytes == 0)
+    }
+
+    /// Forgets that page, to ask again at the cost that this returns.
+    pub fn put_off_page(&mut self) -> usize {
+        (self.has_long_page, self.frame) = (true, None);
+        self.decided_by.clear();
+        self.cost_of_asking().bytes
     }
 
     /// The file bytes in its reply, once the index has answered.
