@@ -1,26 +1,35 @@
 //! Administrative acts in words, for the audit log.
+//!
+//! A site's log outlasts its part in a placement, so it gets no name from within a placed container.
 
 use plait_model::access::{Act, Policy, Subject};
+use plait_model::topology::ZoneId;
+use plait_model::{Path, Topology};
 use plait_protocol::wire::client::Call;
 
+/// `CONTAINER/NAME/ID`, or only the id.
+pub fn snapshot_record(record: &Path, zone: ZoneId) -> String {
+    let record = String::from_utf8_lossy(record.as_bytes());
+    record.rsplit_once('/').filter(|_| zone.is_placed()).map_or(&*record, |(_, id)| id).into()
+}
+
 /// What the call does, if it is an administrative act. `policy` has what needs no mention.
-pub fn act_of(call: &Call, policy: &Policy) -> Option<String> {
+pub fn act_of(call: &Call, policy: &Policy, topology: &Topology) -> Option<String> {
+    let in_words = |amendment| amendment_in_words(amendment, policy, topology);
     match call {
         Call::Reconfigure(topology) => Some(format!("set topology version {}", topology.version)),
         Call::Vouch(known) if policy.includes(known) => Some("vouch for the site's disks".into()),
-        Call::Vouch(news) => {
-            Some(format!("{}; vouch for the site's disks", amendment_in_words(news, policy)))
-        }
+        Call::Vouch(news) => Some(format!("{}; vouch for the site's disks", in_words(news))),
         Call::VouchFor(site, news) => {
-            Some(format!("{}; vouch for the disks of site {}", amendment_in_words(news, policy), site.0))
+            Some(format!("{}; vouch for the disks of site {}", in_words(news), site.0))
         }
-        Call::Amend(amendment) => Some(amendment_in_words(amendment, policy)),
+        Call::Amend(amendment) => Some(in_words(amendment)),
         _ => None,
     }
 }
 
 /// An amendment repeats all that its sender knows of, so a long one is told by what is new in it.
-fn amendment_in_words(new: &Policy, old: &Policy) -> String {
+fn amendment_in_words(new: &Policy, old: &Policy, topology: &Topology) -> String {
     const MOST_TOLD: usize = 64;
     let keys = new.revoked.difference(&old.revoked).map(|key| format!("revoke key {key}"));
     let subjects =
@@ -42,6 +51,9 @@ fn amendment_in_words(new: &Policy, old: &Policy) -> String {
         Act::KeepHistory(container, setting) => {
             let length = setting.length.map_or("the default".into(), |length| format!("{length:?}"));
             Some(format!("set the history of {container} to {length}"))
+        }
+        Act::ClearHistory(container, ..) if topology.zone_of(container.as_str()).is_placed() => {
+            Some(format!("clear history in {container}"))
         }
         Act::ClearHistory(container, path, _) => {
             Some(format!("clear the history of {path:?} in {container}"))

@@ -11,6 +11,7 @@ use plait_model::{Change, Container, SessionId, Time};
 use plait_protocol::Error;
 use plait_protocol::wire::client::{Hello, Op, Reply, Request, ZoneChoice};
 
+use super::audit;
 use super::needs::{self, Need};
 use super::quota::Spender;
 use super::{placement, vouchers};
@@ -191,7 +192,7 @@ impl Client {
         let snapshots = if op.snapshot { &op.edits[..] } else { &[] };
         let has_line = |&(count, _): &(usize, _)| count <= MOST_LOGGED || count == snapshots.len();
         for (count, edit) in (1..).zip(snapshots).filter(has_line) {
-            let record = String::from_utf8_lossy(edit.path.as_bytes()).into();
+            let record = audit::snapshot_record(&edit.path, cx.zone());
             self.audit_last(cx, AuditEvent::Snapshot { create: op.source.is_some(), record }, count);
         }
     }

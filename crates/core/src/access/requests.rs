@@ -163,7 +163,7 @@ impl Guard {
                     cx.finish((conn, id), Err(error));
                     return Verdict::Handled;
                 }
-                if let Some(act) = audit::act_of(&call, &self.calls.audited) {
+                if let Some(act) = audit::act_of(&call, &self.calls.audited, cx.cluster_topology()) {
                     // An id that is used twice must not hide the first act.
                     if let Some(Continuation::Record(act)) =
                         self.continuations.insert((conn, id), Continuation::Record(act))
