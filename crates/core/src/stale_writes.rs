@@ -13,6 +13,7 @@ use plait_model::{LaneId, NodeId, Offset};
 use plait_protocol::{Now, ms};
 
 use crate::Node;
+use crate::lane::primary::Primary;
 use crate::state::context::Context;
 
 /// A write that is later by less is as good as simultaneous with those that it sorts below.
@@ -53,7 +54,7 @@ impl Node {
         }
     }
 
-    /// A lane is given up only for a fault of this node. If a whole site is slow, its lanes must go on.
+    /// A lane is given up only for a fault of this node, or of its only partner. If a whole site is slow, its lanes must go on.
     pub(super) fn review_stale_writes(&mut self) {
         let (now, silence) = (self.cx.now(), STALE_AFTER.max(self.cx.pace().suspicion));
         let is_deaf = now > self.contact.0 + silence && !self.voter.is_in_touch(&self.cx, silence);
@@ -66,8 +67,12 @@ impl Node {
                     .last_heard(conn)
                     .is_none_or(|at| now > at + STALE_AFTER && (is_cut_off || !self.is_congested(conn)))
             };
+            // Writers that still wait have no better partner to go to. So they are thrown out only after some progress.
+            let may_start_over = || author.sealed() > 0 || author.unsealed_writers().all(is_gone);
+            let waits_for_one_disk =
+                |it: &Primary| it.is_outrun() || (it.has_outrun_partner(&self.cx) && may_start_over());
             if author.unsealed_since().is_some_and(|since| now > since + STALE_AFTER)
-                && (is_cut_off || self.primaries.get(author.lane).is_some_and(|it| it.is_outrun()))
+                && (is_cut_off || self.primaries.get(author.lane).is_some_and(waits_for_one_disk))
                 && author.unsealed_writers().any(is_gone)
             {
                 self.replace_lane(which);

@@ -84,6 +84,10 @@ impl Primary {
         self.sealer.is_outrun()
     }
 
+    pub fn has_outrun_partner(&self, cx: &Context) -> bool {
+        self.sealer.has_outrun_partner(cx)
+    }
+
     /// Where the next batch starts.
     pub fn next(&self) -> Offset {
         self.intake.end().unwrap_or(self.sealer.end())

@@ -306,6 +306,16 @@ impl Sealer {
             .is_some_and(|span| span.copied_promptly && span.synced_here.is_none())
     }
 
+    /// Whether the lane waits for the only partner that is up, and this node's disk was prompt.
+    pub fn has_outrun_partner(&self, cx: &Context) -> bool {
+        cx.partners(self.lane).into_iter().filter(|&node| cx.directory().is_up(node)).count() == 1
+            && self.spans.get(self.first_unsealed()).is_some_and(|span| {
+                span.synced_here.is_some_and(|at| at < span.begun + PROMPTLY)
+                    && !span.copied
+                    && !span.spare.is_some_and(|spare| spare.is_synced)
+            })
+    }
+
     /// Whether the fault may lie on the way from this node: its partner is fit, or it hears only its own machine.
     fn another_may_do_better(&self, cx: &Context) -> bool {
         let is_fit = |node| cx.directory().is_up(node) && cx.directory().standing(node) == Standing::Fit;
