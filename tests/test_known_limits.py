@@ -14,7 +14,6 @@ import pytest
 from harness import PATIENCE, eventually, noise
 from mounts import mounted, opened
 from test_known_issues import BROKEN, MIB, PROMISE, catch_up, own_cluster, partitioned, pytestmark  # noqa: F401
-from wiretap import on_disk
 
 # ruff: noqa: F811
 
@@ -152,20 +151,6 @@ def test_a_node_tells_a_stranger_nothing_of_addresses(cluster):
         stranger.sendall(b"\xf1" + "\n".join([*addresses, "none"]).encode())
         stranger.shutdown(socket.SHUT_WR)
         assert len(set(stranger.makefile("rb").read())) < 2, PROMISE
-
-
-def test_a_site_that_is_taken_away_keeps_no_snapshots_name(new_cluster):
-    cluster = new_cluster("--sites", "arden,brisk", "--nodes", "2")
-    cluster.admin("place", "test", "--sites", "arden,brisk")
-    with cluster.connect("brisk") as session:
-        session.put("f", b"")
-        session.create_snapshot("SECRET")
-        session.flush(PATIENCE)
-    cluster.admin("place", "test", "--sites", "arden")
-    eventually(
-        lambda: not list(cluster.dir.glob("brisk-*/data/placed/*/lanes")), "Brisk to delete its copies"
-    )
-    assert not on_disk(cluster, "brisk", b"SECRET"), PROMISE
 
 
 def test_a_version_stays_for_a_day_though_the_disks_fill(new_cluster):

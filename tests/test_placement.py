@@ -362,3 +362,20 @@ def test_the_copies_of_a_node_that_was_down_when_its_site_was_taken_away_are_rep
     eventually(lambda: b"OLD COPIES" in cluster.run("brisk", "status").stdout)
     place(cluster, "genomes", "arden", "--delete-old-copies=brisk", "--yes")
     cluster.run("brisk", "health", "--strict", f"--wait={PATIENCE}")
+
+
+def test_a_site_that_is_taken_away_keeps_no_name_from_within_the_container(new_cluster):
+    cluster = new_cluster("--sites", "arden,brisk", "--nodes", "2")
+    place(cluster, "test", "arden,brisk")
+    with cluster.connect("brisk") as session:
+        session.put("PATIENT", b"")
+        session.create_snapshot("SECRET")
+        session.flush(PATIENCE)
+    cluster.admin("clear-history", "test/PATIENT", "--yes")
+    place(cluster, "test", "arden")
+    eventually(
+        lambda: not list(cluster.dir.glob("brisk-*/data/placed/*/lanes")), "Brisk to delete its copies"
+    )
+    lines = b'"event":"snapshot"', b"history"
+    eventually(lambda: on_disk(cluster, "brisk", *lines) == set(lines), "the audit log")
+    eventually(lambda: not on_disk(cluster, "brisk", b"SECRET", b"PATIENT"), "the names to go")
