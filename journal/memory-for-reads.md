@@ -40,5 +40,5 @@ The charge was first released when the reply was made. A read of a hole needs no
 had counted any reply: 875 MiB. It now lasts until the owner takes the outputs.
 
 ## What it leaves
-Memory still grows with the number of connections: their buffers, the assured share, and the first page of a watch at each cut. Writes
+Memory still grows with the number of connections: their buffers, the assured share, and a watch's first page at each cut while that is short or still with the index. Writes
 are bounded for each lane and connection, not by this budget.

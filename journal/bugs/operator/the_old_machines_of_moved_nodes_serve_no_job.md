@@ -16,15 +16,18 @@ One old machine does no harm. Nor did two that had been moved one after the othe
 **Cause.** A moved node keeps its number and its key, so neither nodes nor clients can tell its old machine from its new one. All answers go to the new address, so the old machines do not learn the topology,
 and two of them are a majority of the old one. Not traced: the node that stayed still hears them, and seems to take in their cuts, whose batches only they have.
 
-**Fix.** Open. The attempt below was written but for the receiver's part, and has never run.
+**Fix.** A node speaks only from its present address (`crates/node/src/moved.rs`).
 
-The rule is that a node speaks only from its present address.
+- Each connection between nodes of one release begins with the dialler's topology version, and the address that this gives it. A gateway sends its own. The packets' source plays no part, so NAT and routes make no difference.
+- The receiver ends the connection as soon as a later topology gives that node another address. That protects the real site.
+- A receiver that has caught up tells the dialler so. The dialler then stands aside: it serves no client, and sends its neighbours only topologies.
+- It does not exit, since the new machine looks the same if it starts from an old file. Each refusal sends the topology to the new address, and that ends the silence.
+- A node that stands aside tells its neighbours that are as outdated. Without that, only the gateway of a wholly moved site learned of it.
+- A node that starts asks up to eight neighbours before it serves a client.
 
-- Each connection between nodes of one release begins with the dialler's topology version, and the address that this gives it. A gateway sends its own.
-- `serve_node` ends the connection as soon as a later topology gives that node another address. That alone should protect the real site.
-- A receiver that has caught up tells the dialler so, unless that is passing on another's connection. The dialler then serves no client and sends only topologies.
-- It must not exit, since the new machine looks the same if it starts from an old file. The receiver sends its topology to the new address, and a later version ends the silence.
+**Cost.** Up to eight handshakes at each start. Beside a silent neighbour, a node's first clients wait 0.5 s.
 
-That would leave old machines that reach no present node, and the spare connections of an outbound-only site, whose opening cannot change.
+**Left open.** Old machines serve while they reach no present node that has caught up. To them that is a partition, in which writes must go on: see [the argument for former keys](../../former-keys.md#what-cannot-be-had).
+Those of a wholly moved site first ask another site about half a second after their start. The spare connections of an outbound-only site name no origin, since their opening cannot change.
 
-**Test.** The case of this name, expected to fail.
+**Tests.** The case of this name, in which 18 of 25 sessions missed the file without the fix, and `the_old_machines_of_a_moved_site_stand_aside`. Its run with `unheard` is expected to fail.
