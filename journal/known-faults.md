@@ -73,10 +73,10 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../RE
 | K68, K166 | Removed nodes serve a client | Fixed for copies, unless all of a site's former nodes start cut off. Open for snapshots of volumes |
 | K70 | `revoke --key` succeeds too early | Was fixed before 0.12.0: `revoking_a_nodes_key_fails_at_a_site_that_waits` |
 | K75, K168 | Quotas on old disks | Reproduced; argued. That one limit can lift another was not tried |
-| K69, K71, K72, K74, K167 | Revocations at restored sites, one user's load | Not tried |
+| K69, K71, K72, K74, K167 | Revocations at restored sites, one user's load | K74 is [fixed for watches](bugs/stalls/k74_many_watches_keep_a_node_within_its_memory.md), and K72 has [an attempt](bugs/stalls/many_delete_commands_leave_room_for_a_delete.md). The rest were not tried |
 | K73 | Deep deletes delay others' deep puts | Fixed. One large operation is still not paced |
 | K102 | A site stays closed if the others fall silent during `retire` | Open, with no test; argued. They may have stored its retirement, so it must not take writes. `health` fails and names `apply` |
-| K147 to K150, K172 | Names and bytes outside a placement | No fix was tried. K150 and the audit log of K147 have marked tests |
+| K147 to K150, K172 | Names and bytes outside a placement | The audit log of K147 is [fixed](bugs/placement/a_site_that_is_taken_away_keeps_no_name.md). No other fix was tried, and K150 has a marked test |
 | K151 | A cut-off site serves a revoked user | Open; [argued](bugs/placement/a_containers_only_site_refuses_a_revoked_user_after_a_restart.md#a-second-look-at-the-proof) |
 | K152 | Anyone can dismiss or read another's lost writes | Nodes refuse the dismissal. Reading is unchanged |
 | K153 to K155, K169, K174, K175 | Needless errors, and bytes that stay | Not tried |
