@@ -504,3 +504,24 @@ def test_a_truncation_reaches_a_name_that_the_mount_has_emptied_without_looking_
         os.truncate(one / "d/a", 3)
         arden.wait_for(os.getxattr(one, "user.plait.token").decode())
         assert arden.get_many(["a", "d/a"]) == [b"sec", b"sec"]
+
+
+def test_a_name_that_is_being_replaced_can_be_linked_by_a_thread_that_has_had_estale(mount):
+    def replace(number):
+        os.rename(two / f"new{number}", two / f"old{number}")
+
+    one, two = mount("arden", "--no-read-leases"), mount()
+    (two / "gone").touch()
+    with opened(one / "gone", os.O_PATH) as gone, ThreadPoolExecutor(1) as pool:
+        (two / "gone").unlink()
+        for number in range(40):
+            for name in "old", "new":
+                (two / f"{name}{number}").touch()
+            # A local disk may refuse a file that has just lost its only name.
+            os.link(two / f"old{number}", two / f"other{number}")
+            with pytest.raises(OSError, match="Stale"):
+                os.chmod(f"/proc/self/fd/{gone}", 0o600)
+            replacing = pool.submit(replace, number)
+            time.sleep(number % 10 / 2000)
+            os.link(one / f"old{number}", one / f"link{number}")
+            replacing.result()

@@ -20,13 +20,13 @@ impl Volume {
     async fn name_of(&self, ino: u64) -> Result<Path> {
         let node = self.node_or_last(ino).await?;
         aliases::refuse(&node.stat)?;
-        // The kernel tries what has the path now.
+        // The kernel tries what has the path now. A file may be kept for a second try that an earlier call never made.
         let is_gone = self
             .state
             .lock()
             .inodes
             .get(ino)
-            .map(|it| matches!(it.link, Link::Stale) && it.open.handles() == 0)?;
+            .map(|it| matches!(it.link, Link::Stale) && !it.open.is_used_by_a_program())?;
         ensure(!is_gone, Errno::ESTALE)?;
         ensure(node.links > 0, Errno::ENOENT).map(|()| node.stat.path)
     }
