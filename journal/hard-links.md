@@ -44,6 +44,26 @@ A name is overwritten only if it has had fewer writes, and is also younger, or u
 
 The names that 0.9.0 linked have no history, and may have parted. Their bytes are compared once, at the first change.
 
+### Before a name is removed
+
+An overwrite is safe only while the fullest name stays, and keeps the appends that it erases. So if that name is the one to go, the others get only the pieces that they lack.
+
+| The missing pieces | How they are added | Why |
+| --- | --- | --- |
+| Are from this site, or lie before some that the name has | Appended | That erases nothing. They may come after appends that they preceded, which only the leaving name could show. |
+| Are from another site, and belong at the end | Written there, with no truncation | Such a lag lasts, so an appender at another site has caught the name up unseen. An append would double that. |
+
+The remover keeps the claim of the links until the name has gone, so that nobody copies it in between. That adds a claim and its release to each removal of a name whose file lives on. It was not timed.
+
+These remain, all by reading, and each needs a name that lags:
+
+- Another site catches the name up while this one appends the same pieces. They are then there twice.
+- The write at the end lands on an unseen append whose writer had not caught the name up.
+- The name is still overwritten if it has missed more than appends, or if several names are left and they differ.
+- A rename of one linked file onto another gives up the target's claim early, since it needs the source's.
+
+To give the catch-up a key just above the last write that it has seen would put nearly all unseen appends after it. It was not tried, since a session's keys must rise.
+
 ### Cost
 
 Milliseconds a call, over 200 files, in three alternating runs on a loaded machine. The old program was a release build and the new a debug build, so these only rule out a large cost.

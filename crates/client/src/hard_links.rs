@@ -7,6 +7,7 @@
 //! That claim goes by the file's identity, so all names have the same. Its holder waits for no other.
 
 mod departures;
+mod removals;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -233,16 +234,21 @@ impl Session {
                 );
             }
             drafts.push(Draft { edits: vec![edit_of(name, relisting.to_change())], ..Draft::default() });
-            for (part, draft) in drafts.iter_mut().enumerate() {
-                let too_long = |_| Error::Invalid(format!("{:?} has too many pieces to link", fullest.path));
-                (draft.part, draft.lease) = (part.try_into().map_err(too_long)?, view.lease.clone());
-            }
-            self.queue_whole(drafts, self.1.timeout).await?.await?;
+            self.copy_pieces(view, &fullest.path, drafts).await?;
             changed.push(name.path.clone());
         }
         let branch = names[0].ties.branch;
         names.retain(|name| name.ties.branch == branch);
         Ok(changed)
+    }
+
+    /// Makes one change of these parts, whose pieces `source` has in the fixed `view`.
+    async fn copy_pieces(&self, view: &Reader, source: &Path, mut drafts: Vec<Draft>) -> Result<()> {
+        for (part, draft) in drafts.iter_mut().enumerate() {
+            let too_long = |_| Error::Invalid(format!("{source:?} has too many pieces to link"));
+            (draft.part, draft.lease) = (part.try_into().map_err(too_long)?, view.lease.clone());
+        }
+        self.queue_whole(drafts, self.1.timeout).await?.await
     }
 }
 

@@ -11,6 +11,8 @@ If the first mount wrote more often than the other, the names parted in silence 
 **Cause.** The appends that the rename missed reach only `b`. The renamer's inode has not learnt of `b`, so its next write reaches only `c`. Its `close` finds that `b` has had more writes, and overwrites `c` with it.
 `is_behind` allows that because `b` is older: "whoever writes to a name knows of the older ones". But a rename makes `c` the younger name, and its writer knows no more than before.
 
-**Fix.** Open. Open the file again after renaming it.
+**Fix.** A mount that has renamed a linked file while it is open for writing gathers its names before the next write. So what `is_behind` counts on is true. That costs one look at the names.
 
-**Test.** The case of this name, expected to fail.
+**Not chosen.** To drop that rule for renamed names would part them from a file whose earlier writer overwrites at offsets.
+
+**Test.** The case of this name.

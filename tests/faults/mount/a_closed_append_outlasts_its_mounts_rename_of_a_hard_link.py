@@ -1,5 +1,4 @@
-# xfail sometimes
-# also: two-sites; xfail
+# also: two-sites
 """An append whose `close` succeeded is in its file, which the same mount has renamed since it was opened.
 
 Another mount has linked the file meanwhile, and appends to the link during the rename. In the control it has finished before.

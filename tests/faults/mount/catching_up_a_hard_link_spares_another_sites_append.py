@@ -1,4 +1,3 @@
-# xfail
 # also: rename; xfail
 """A closed append to one name of a hard link stays there when another site removes or renames the other name.
 

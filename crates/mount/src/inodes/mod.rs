@@ -50,6 +50,8 @@ pub struct Inode {
     pub has_had_linked_names: bool,
     /// It has got linked names in the middle of its writes, and its first name may be the only one that has them all.
     pub is_uneven: bool,
+    /// This mount has renamed it while it was linked and open for writing, and has not looked for its names since.
+    pub may_lack_older_names: bool,
     /// The site had other names of its file, when this mount was last about to remove one.
     pub lives_on: bool,
     /// Each request that is removing one of its names has a clone.
@@ -88,6 +90,7 @@ impl Inode {
             linked_names: Vec::new(),
             has_had_linked_names: false,
             is_uneven: false,
+            may_lack_older_names: false,
             lives_on: false,
             removals: Arc::default(),
             counted_down_by: None,

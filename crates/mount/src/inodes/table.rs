@@ -337,6 +337,8 @@ impl Inodes {
             let Some(inode) = self.by_number.get_mut(&ino) else { continue };
             if inode.linked_names.is_empty() && inode.stat.ties.names().is_empty() {
                 inode.writes.note_carried();
+            } else {
+                inode.may_lack_older_names = inode.open.writers() > 0;
             }
             let tenant = inode.dir.anchor.take().and_then(|anchor| Some((target(&anchor.tenant?.0)?, key)));
             inode.dir.anchor = inode.stat.is_dir().then_some(Anchor {

@@ -46,6 +46,7 @@ impl OpenFile {
             volume.confirm(self.ino).await?;
         }
         let _pin = volume.pin(self.ino).await;
+        volume.learn_names_after_rename(self.ino).await?;
         self.save_if_replaced(&edits).await?;
         let state = &mut *volume.state.lock();
         for edit in edits {

@@ -17,6 +17,15 @@ use crate::volume::Volume;
 /// How often the names are looked at, while others' writes pass some by. The last of those writers catches them up.
 const ATTEMPTS: usize = 4;
 
+/// Whether a caller has the claim of the file's links.
+#[derive(Clone, Copy)]
+enum Links<'a> {
+    Unclaimed,
+    Claimed,
+    /// It keeps that until it has removed this name.
+    Leaving(&'a Path),
+}
+
 impl Volume {
     /// Comes before a change, which goes to all names that the inode has. Gives it those that are one file with it.
     pub(in crate::volume) async fn check_linked_names(
@@ -25,6 +34,7 @@ impl Volume {
         empties: bool,
         links: Option<&Claim>,
     ) -> Result<()> {
+        let links = links.map_or(Links::Unclaimed, |_| Links::Claimed);
         self.gather_linked_names(ino, empties, links, |names| {
             if are_all_names(names, self.state.lock().inodes.get(ino)?.unlinked) {
                 return Ok(());
@@ -40,11 +50,24 @@ impl Volume {
 
     /// Follows writes, which have missed the names that others have given the file since it was opened.
     pub(in crate::volume) async fn reach_new_linked_names(&self, ino: u64) -> Result<()> {
-        let gathering = self.gather_linked_names(ino, false, None, |names| {
+        self.gather_for_open_file(ino, Links::Unclaimed).await
+    }
+
+    async fn gather_for_open_file(&self, ino: u64, links: Links<'_>) -> Result<()> {
+        let gathering = self.gather_linked_names(ino, false, links, |names| {
             names.retain(|name| self.open_at(&name.path).is_none_or(|open| open == ino));
             Ok(())
         });
         gathering.await.or_else(|errno| ensure(errno == Errno::ESTALE, errno))
+    }
+
+    /// Comes before a write. A rename has made one name the youngest, and `level` counts on its writers to know the others.
+    pub(in crate::volume) async fn learn_names_after_rename(&self, ino: u64) -> Result<()> {
+        if self.state.lock().inodes.get(ino)?.may_lack_older_names {
+            self.reach_new_linked_names(ino).await?;
+            self.state.lock().inodes.get(ino)?.may_lack_older_names = false;
+        }
+        Ok(())
     }
 
     /// Catches up all of the file's names, and gives the inode those that `choose` leaves.
@@ -52,7 +75,7 @@ impl Volume {
         &self,
         ino: u64,
         empties: bool,
-        links: Option<&Claim>,
+        links: Links<'_>,
         choose: impl Fn(&mut Vec<Stat>) -> Result<()>,
     ) -> Result<()> {
         loop {
@@ -67,12 +90,12 @@ impl Volume {
     }
 
     /// Comes before the removal of a name that is claimed and looked at. It may be the only one that has all of the file's
-    /// writes, or that its inode knows.
-    pub(super) async fn hand_to_linked_names(&self, path: &Path) -> Result<()> {
+    /// writes, or that its inode knows. Gives the claim of its links, which keeps others from copying it until it has gone.
+    pub(super) async fn hand_to_linked_names(&self, path: &Path) -> Result<Option<Claim>> {
         let (ino, own) = {
             let inodes = &self.state.lock().inodes;
             let own = inodes.stat_at(path).filter(|own| !own.ties.names().is_empty());
-            let Some(found) = inodes.at(path).zip(own.cloned()) else { return Ok(()) };
+            let Some(found) = inodes.at(path).zip(own.cloned()) else { return Ok(None) };
             found
         };
         let paths: Vec<_> = [path].into_iter().chain(own.ties.names()).cloned().collect();
@@ -82,18 +105,22 @@ impl Volume {
         let is_relisted = names.first().is_none_or(|now| now.ties.names() != own.ties.names());
         let lives_on = names.len() > 1 || is_relisted;
         self.state.lock().inodes.get(ino)?.lives_on = lives_on;
-        if lives_on {
-            self.raise_link_count(ino, path).await;
+        if !lives_on {
+            return Ok(None);
         }
-        let handed = if lives_on && self.open_at(path).is_some() {
-            self.reach_new_linked_names(ino).await
-        } else if is_relisted || !are_level(&names) {
-            self.level_linked_names(ino, None).await.map(drop)
+        self.raise_link_count(ino, path).await;
+        let links = self.session.claim_links(&own).await.map_err(errno)?;
+        let handed = if self.open_at(path).is_some() {
+            self.gather_for_open_file(ino, Links::Leaving(path)).await
+        } else if is_relisted || !are_level(&names) || links.as_ref().is_some_and(Claim::is_news) {
+            self.level_linked_names(ino, Links::Leaving(path)).await.map(drop)
         } else {
             Ok(())
         };
         // A full site must let files go.
-        handed.or_else(|errno| ensure(errno == Errno::ENOSPC || errno == Errno::EDQUOT, errno))
+        handed
+            .or_else(|errno| ensure(errno == Errno::ENOSPC || errno == Errno::EDQUOT, errno))
+            .map(|()| links)
     }
 
     /// Follows the removal of a name. If the file had too many to list, and this mount has removed all but one, it tells that one.
@@ -104,7 +131,7 @@ impl Volume {
         };
         let clear = async {
             let _pin = self.pin(ino).await;
-            let names = self.level_linked_names(ino, None).await?;
+            let names = self.level_linked_names(ino, Links::Unclaimed).await?;
             let unlinked = self.state.lock().inodes.get(ino)?.unlinked;
             let [last @ Stat { path, .. }] = &names[..] else { return Ok(()) };
             let Some(born) = last.lineage.born.filter(|_| are_all_names(&names, unlinked)) else {
@@ -122,7 +149,7 @@ impl Volume {
     }
 
     /// Finds all the names of a linked file, and catches up those that lack writes. Nothing for any other file.
-    async fn level_linked_names(&self, ino: u64, links: Option<&Claim>) -> Result<Vec<Stat>> {
+    async fn level_linked_names(&self, ino: u64, links: Links<'_>) -> Result<Vec<Stat>> {
         let (mut names, mut asked) = (Vec::<Stat>::new(), Vec::new());
         let (mut attempts, mut tried) = (0, None);
         loop {
@@ -150,7 +177,7 @@ impl Volume {
         let (mut names, mut asked) = (Vec::new(), parted.iter().map(|name| name.path.clone()).collect());
         'names: for own in &parted {
             for _ in 0..ATTEMPTS {
-                if self.try_to_level(own, &mut asked, &mut names, None).await? {
+                if self.try_to_level(own, &mut asked, &mut names, Links::Unclaimed).await? {
                     break 'names;
                 } else if names.is_empty() {
                     break;
@@ -170,7 +197,7 @@ impl Volume {
         own: &Stat,
         asked: &mut Vec<Path>,
         names: &mut Vec<Stat>,
-        links: Option<&Claim>,
+        links: Links<'_>,
     ) -> Result<bool> {
         asked.extend(own.ties.names().iter().chain([&own.path]).cloned());
         asked.extend(names.iter().map(|name| name.path.clone()));
@@ -188,8 +215,8 @@ impl Volume {
                 return Ok(true);
             }
             let claim = match links {
-                Some(_) => None,
-                None => self.session.claim_links(&names[0]).await.map_err(errno)?,
+                Links::Claimed | Links::Leaving(_) => None,
+                Links::Unclaimed => self.session.claim_links(&names[0]).await.map_err(errno)?,
             };
             let levelling = async {
                 let view = self.session.view().await?;
@@ -200,7 +227,10 @@ impl Volume {
                     return Ok(Vec::new());
                 }
                 *names = now;
-                self.session.level(&view, names).await
+                match links {
+                    Links::Leaving(path) => self.session.level_for_removal(&view, names, path).await,
+                    _ => self.session.level(&view, names).await,
+                }
             };
             let changed = Claim::during(claim, levelling).await.map_err(errno)?;
             changed.iter().for_each(|name| self.state.lock().cache.doubt(name));

@@ -20,11 +20,13 @@ impl Volume {
     }
 
     /// Keeps the bytes of an open or linked file that is about to lose its name. Nobody may write meanwhile.
-    pub(super) async fn preserve(&self, path: &Path) -> Result<()> {
-        self.hand_to_linked_names(path).await?;
-        let Some(ino) = self.open_at(path) else { return Ok(()) };
+    /// The caller keeps the result until the name has gone.
+    pub(super) async fn preserve(&self, path: &Path) -> Result<Option<Claim>> {
+        let links = self.hand_to_linked_names(path).await?;
+        let Some(ino) = self.open_at(path) else { return Ok(links) };
         // `ESTALE` means that someone else has taken the name from it already.
-        self.version(ino).await.map(drop).or_else(|errno| ensure(errno == Errno::ESTALE, errno))
+        self.version(ino).await.map(drop).or_else(|errno| ensure(errno == Errno::ESTALE, errno))?;
+        Ok(links)
     }
 
     /// [`Self::reserve`] for something that must be there, and be a directory or not.
@@ -44,9 +46,12 @@ impl Volume {
             self.drain().await;
         }
         self.admit_removal(parent, &path).await?;
-        self.preserve(&path).await?;
+        let links = self.preserve(&path).await?;
         let ino = self.state.lock().inodes.at(&path);
         self.remove(&dir, &path, Edit::Delete, claim, pin)?.await?;
+        if let Some(links) = links {
+            _ = links.release().await;
+        }
         self.clear_list(ino).await;
         self.free_lost_names().await;
         Ok(())

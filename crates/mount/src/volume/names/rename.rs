@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fuser::{AccessFlags, Errno, RenameFlags};
 
-use plait_client::{Error, Path, Rename, RenameRules, Renamed, Stat};
+use plait_client::{Claim, Error, Path, Rename, RenameRules, Renamed, Stat};
 use plait_model::OrderKey;
 use tokio::sync::oneshot;
 
@@ -53,7 +53,7 @@ impl Volume {
         if let Some(claim) = rename.held().filter(|_| !is_dir && split(&from).0 == split(&to).0) {
             self.names.bursts.note(&to, claim);
         }
-        self.prepare_rename(&ends, rename.is_news()).await?;
+        let links = self.prepare_rename(&ends, rename.is_news()).await?;
         if self.are_one_file(&from, &to).await? {
             return Ok(());
         }
@@ -62,7 +62,7 @@ impl Volume {
         let (caller, _waiting) = oneshot::channel();
         let renaming = tokio::spawn(async move {
             let mut left_behind = self.state.lock().inodes.files_from(&from);
-            let renamed = self.commit_rename(&ends, &mut rename, &mut left_behind, caller).await;
+            let renamed = self.commit_rename(&ends, &mut rename, links, &mut left_behind, caller).await;
             {
                 let (_pin, state) = (pin, &mut *self.state.lock());
                 if renamed.is_ok() {
@@ -147,8 +147,8 @@ impl Volume {
         Ok(matches!(&found[..], [Some(source), Some(target)] if source.is_link_of(target)))
     }
 
-    /// Comes between a rename's claim and its commit.
-    async fn prepare_rename(&self, ends: &Ends, is_news: bool) -> Result<()> {
+    /// Comes between a rename's claim and its commit. Gives the claim of the target's links, to be kept until then.
+    async fn prepare_rename(&self, ends: &Ends, is_news: bool) -> Result<Option<Claim>> {
         let Ends { from: (source, from), to: (target, to), is_dir } = ends;
         match is_dir {
             true => self.state.lock().cache.clear(self.writes.progress().acknowledged),
@@ -164,7 +164,9 @@ impl Volume {
             // Another mount may have linked it.
             self.look(to, |_, _| ()).await?;
         }
-        self.preserve(to).await?;
+        // A linked source's links are claimed next, and their holder may wait for no others.
+        let is_plain = self.state.lock().inodes.stat_at(from).is_some_and(|it| it.ties.names().is_empty());
+        let links = self.preserve(to).await?.filter(|_| is_plain);
         self.state.lock().writes.check_open()?;
         self.make_explicit(&mut self.state.lock(), &dir)?;
         if *is_dir && self.stat(from).await?.is_none() {
@@ -179,7 +181,7 @@ impl Volume {
         {
             self.drain().await;
         }
-        self.admit(Intent::Change).await
+        self.admit(Intent::Change).await.map(|()| links)
     }
 
     /// Takes the files that it moves out of `left_behind`. After an interruption it goes on while `caller` waits.
@@ -187,6 +189,7 @@ impl Volume {
         &self,
         ends: &Ends,
         rename: &mut Rename,
+        mut links: Option<Claim>,
         left_behind: &mut BTreeMap<Path, u64>,
         mut caller: oneshot::Sender<()>,
     ) -> Result<Option<OrderKey>> {
@@ -205,10 +208,11 @@ impl Volume {
             if let Renamed::Done(key) = rename.commit(&mut each).await.map_err(rename_errno)? {
                 return Ok(key);
             }
+            drop(links.take());
             let recovering = async {
                 let renamed = rename.recover().await.map_err(errno)?;
                 if let Renamed::Interrupted = renamed {
-                    self.prepare_rename(ends, true).await.map_err(|_| Errno::EIO)?;
+                    links = self.prepare_rename(ends, true).await.map_err(|_| Errno::EIO)?;
                 }
                 Ok::<_, Errno>(renamed)
             };
