@@ -38,7 +38,7 @@ impl Session {
 
 impl Appender {
     /// One atomic append. [`Error::Stale`] once the site knows that the file was replaced, deleted or renamed,
-    /// unless the rename took this append along.
+    /// unless the rename took this append along, and the file's other names have it too.
     pub async fn append(&self, data: impl Into<Bytes>) -> Result<()> {
         let write = Write::ToFile { born: self.born, offset: None };
         if self.file().await?.is_some() {
@@ -55,7 +55,11 @@ impl Appender {
                     error => error,
                 });
             } else if self.session.was_carried(&self.path, self.born, key).await? {
-                return Ok(());
+                // The rename of a busy hard link can go ahead before its other names have the append.
+                let names = self.session.last_names(&self.path, self.born, key).await?;
+                if names.iter().all(|name| name.history() == names[0].history()) {
+                    return Ok(());
+                }
             }
         }
         Err(Error::Stale(self.path.clone()))
