@@ -10,6 +10,6 @@ An fsspec append during the rename returned, and was then under neither name, in
 **Cause.** By reading: the busy writer uses up the rename's three restarts, so it moves an append that the link lacks. A mount [asks history](../mount/a_close_succeeds_if_an_unknown_link_has_its_writes.md) about that, but `Appender::append` is content with `was_carried`.
 The busy writer's next appends reach only the link, which so has had more writes and is the older name. Its catching up then [overwrites the renamed one](../mount/a_closed_append_outlasts_its_mounts_rename_of_a_hard_link.md).
 
-**Fix.** Open. Append to linked files through a mount.
+**Fix.** `Appender::append` asks history as a mount does, and fails as stale unless all names had the append when the rename came. Such an append can still be erased, but is not confirmed.
 
-**Test.** The case of this name, expected to fail.
+**Test.** The case of this name, which passed six runs of six after the fix.

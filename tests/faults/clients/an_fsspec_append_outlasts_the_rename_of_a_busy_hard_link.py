@@ -1,4 +1,3 @@
-# xfail sometimes
 """An append in fsspec's mode "a" that has returned is under both names of a hard link, also if the directory of one was being renamed.
 
 The file was opened before it was linked, and a mount keeps appending to the link. In the control that mount is idle.
