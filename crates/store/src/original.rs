@@ -10,6 +10,8 @@ use crate::{Error, directory, notes};
 const MARK: &str = "original";
 /// A file whose size a running node keeps changing, so that a restore which skips unchanged files puts it back.
 const TIME_MARK: &str = "original-time";
+/// A mark without it is made anew, since the backups that have it lack [`TIME_MARK`].
+const LAYOUT: u64 = 2;
 /// How far apart one write may set a file's two times. Some file systems read the clock twice.
 const ONE_WRITE_NANOS: i128 = 100_000_000;
 
@@ -73,7 +75,7 @@ fn resize(path: &Path) -> io::Result<()> {
 fn renew(dir: &Path, version: u64) -> io::Result<()> {
     let mark = dir.join(MARK);
     let (file, draft) = (mark.with_extension("id"), mark.with_extension("new"));
-    let contents = || notes::id_of(&mark).map(|id| [id, version].map(u64::to_le_bytes).concat());
+    let contents = || notes::id_of(&mark).map(|id| [id, version, LAYOUT].map(u64::to_le_bytes).concat());
     if matches!((fs::read(&file), contents()), (Ok(stored), Ok(due)) if stored == due) {
         return Ok(());
     }

@@ -10,6 +10,10 @@ With the data directory deleted before the same `rsync`, the site waits.
 It may be given "a backup of any age" (docs/deployment.md).
 
 **Cause.** Such a backup has no `original-time`, so `rsync` deletes that file or leaves it, and `is_copy` in crates/store/src/original.rs finds nothing wrong. The upgrade does not renew `original`, which `rsync` therefore skips.
-Renewing it with the upgrade would make the backup's `original.id` stale. So this is what is left of [the restore in place](a_node_restored_by_rsync_counts_for_nothing.md).
+It was a gap in the fix for [a restore in place](a_node_restored_by_rsync_counts_for_nothing.md).
+
+**Fix.** `original.id` has one more field, so the first start after an upgrade makes the mark anew.
+
+**Cost.** Three syncs, once.
 
 **Test.** The case of this name.

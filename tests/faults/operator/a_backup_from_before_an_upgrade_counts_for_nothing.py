@@ -1,4 +1,3 @@
-# xfail sometimes
 """A cluster's only site has three nodes, and is backed up and upgraded from 0.12.0. One node is down for a while, and the others publish a
 new version of a file. Then one of those dies, the other is restored in place with `rsync -a --delete`, and the first starts again. A new
 session must read the new version or fail. In the control the data directory is deleted before `rsync` puts it back."""
