@@ -9,4 +9,8 @@ A mount's and fsspec's `mkdir` fail in both cases. In 0.12.0 the directory repla
 
 **Cause.** `make_dir` does not wait for what the site has acknowledged, so its look misses the put. Its record then spares the file, and nothing tells the caller.
 
+**Fix.** It waits for that first, as a mount's does.
+
+**Cost.** Each call asks every node of the site once.
+
 **Test.** The case of this name.

@@ -8,6 +8,9 @@ Between unequal file systems both fail. They succeeded in 0.12.0, and failed unt
 **The promise.** Methods act [as on the local file system](../../../docs/fsspec.md), and pyarrow's own takes names literally. A copy that returns has made its target.
 
 **Cause.** Between equal file systems Arrow calls its handler's `copy_file`, which calls fsspec's `copy`. That expands patterns and enters directories, where `cp_file` would not.
-By the same route, such a copy is no longer held back by a transaction.
+
+**Fix.** Arrow gets one stand-in for both ends, whose `copy` is `cp_file`. Like any copy within Plait, it is not held back by a transaction.
+
+**Cost.** None.
 
 **Test.** The case of this name.

@@ -21,6 +21,10 @@ class _Reporting:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._fs, name)
 
+    def copy(self, source: str, target: str) -> None:
+        """fsspec's would expand a pattern, and enter a directory."""
+        self._fs.cp_file(source, target)
+
     def open(self, *args: Any, **options: Any) -> Any:
         file = self._fs.open(*args, **options)
         if isinstance(file, SavedOnClose):
@@ -41,11 +45,10 @@ def _guard(arrow: Any) -> None:
     def checked(
         plainly: Callable[..., None], source_fs: Any, source: Any, target_fs: Any, *args: Any
     ) -> None:
-        # Between equal file systems Arrow calls `copy`, which keeps modes and metadata, and raises by itself.
-        if source_fs.equals(target_fs):
-            return plainly(source_fs, source, target_fs, *args)
         failures: list[BaseException] = []
-        plainly(source_fs, source, reporting(target_fs, failures.append), *args)
+        stand_in = reporting(target_fs, failures.append)
+        # Only between equal file systems does Arrow call `copy`, which keeps modes and metadata.
+        plainly(stand_in if source_fs.equals(target_fs) else source_fs, source, stand_in, *args)
         if failures:
             raise failures[0]
 

@@ -1,4 +1,3 @@
-# xfail sometimes
 """A session's plain put returns, and another session at that site then calls `mkdir` with the same name. That must fail, or leave a
 directory. No fault. With `control`, the put is published first."""
 

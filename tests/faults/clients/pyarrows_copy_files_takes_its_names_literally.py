@@ -1,4 +1,3 @@
-# xfail
 """pyarrow's `copy_files` within Plait is given a missing file `part[1]` beside a file `part1`, and then a target that is a directory.
 Both copies must fail, as they do on a local disk. In the control the two file systems differ in their options."""
 

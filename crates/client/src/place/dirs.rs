@@ -21,6 +21,8 @@ impl Session {
                 _ => self.mkdir(&path, mode).await,
             }
         };
+        self.check_writable()?;
+        self.await_acknowledged(&Path::default()).await?;
         self.write_in_place((name, Purpose::Directory, Hold::Shared), make).await
     }
 
