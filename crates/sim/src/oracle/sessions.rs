@@ -58,6 +58,8 @@ pub struct Session {
     pub renaming: Option<Relocation>,
     pub planned: Option<(Relocation, OpSet)>,
     pub planned_for_own_put: Option<(Relocation, OpSet)>,
+    /// Its last removal. If that is refused, it may be made again from the same view.
+    removal: Option<(OpId, Relocation)>,
     last_time: Time,
     acknowledged: wire::Seq,
     /// Where its acknowledged chunks end. One that only names its reads has no operation.
@@ -113,6 +115,7 @@ impl Oracle {
             renaming,
             planned,
             planned_for_own_put: None,
+            removal: None,
             last_time: 0,
             acknowledged: 0,
             end: None,
@@ -234,9 +237,10 @@ impl Oracle {
                 session.planned = session.planned_for_own_put.take();
                 session.planned.iter_mut().for_each(|(_, view)| view.extend(own_put));
             }
-            let (relocation, view) = session.planned.take().expect("a rename reads a view first");
-            // A removal whose claim was lost is made again from the same view.
-            session.planned = relocation.to.is_none().then(|| (relocation.clone(), view.clone()));
+            let refused = session.removal.take().filter(|&(op, _)| self.history.ops[op].refused);
+            let again = refused.map(|(op, relocation)| (relocation, self.history.ops[op].planned_at.clone()));
+            let (relocation, view) = session.planned.take().or(again).expect("a rename reads a view first");
+            session.removal = relocation.to.is_none().then(|| (id, relocation.clone()));
             borrowed = Some(blocks_of(op).collect());
             let is_left = |id: OpId| {
                 let op = &self.history.ops[id];
