@@ -21,16 +21,21 @@ began = now()
 if not CONTROL:
     send()
 time.sleep(3)
-if not fs.exists("c/log"):
-    leave(3, "expected the delete to wait for the disk; got that it showed first")
-with fs.open("c/log", "ab") as log:
-    log.write(b"flushed\n")
-fs.session("c").flush(90)
+if was_there := fs.exists("c/log"):
+    with fs.open("c/log", "ab") as log:
+        # The delete may have shown since the look.
+        before = b"first\n" if CONTROL or log.tell() else b""
+        log.write(b"flushed\n")
+    fs.session("c").flush(90)
 time.sleep(max(0, began + STALL + 1 - now()))
 tracer.kill()
 time.sleep(3)
 session = at("brisk", timeout=90)
 session.wait_for(at(timeout=90).site_token(90), 90)
 got, lost = attempt(lambda: session.get("log")), [it.why for it in session.lost()]
-check("the log at Brisk", not lost, f"{got!r}; lost: {lost}")
+if not was_there and not CONTROL and isinstance(got, FileNotFoundError):
+    leave(3, "expected the delete to wait for the disk; got that it showed first")
+check("the log's existence during the stall", was_there, was_there)
+if was_there:
+    check("the log at Brisk", got == before + b"flushed\n" and not lost, f"{got!r}; lost: {lost}")
 verdict("that the flushed line is not void")
