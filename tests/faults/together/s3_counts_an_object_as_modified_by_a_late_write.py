@@ -17,7 +17,7 @@ WANTED = {"link": b"new\n"} if "link" in sys.argv else {"voided": b"new\n", "log
 
 up("--s3", sites="arden,brisk")
 arden, s3 = at(container="bkt", timeout=100), client()
-arden.put_many({"voided": b"old\n", "log": b"old\n", "local": b"old\n", "older": b"new\n"})
+arden.put_many({"voided": b"old\n", "log": b"old\n", "local": b"old\n", "later": b"old\n", "older": b"new\n"})
 arden.symlink("log", "link")
 brisk = at("brisk", "bkt", after=arden.token(), timeout=100)
 dev("partition", "brisk")
@@ -25,10 +25,12 @@ brisk.put("voided", b"new\n")
 brisk.append("log", b"new\n")
 brisk.symlink("older", "link")
 time.sleep(2)  # The header has whole seconds.
-for key in ("voided", "log", "local"):
+for key in ("voided", "log", "local", "later"):
     with fsspec.open(f"plait://bkt/{key}", "ab") as file:
         file.write(b"more\n")
-cached = {key: s3.head_object(Bucket="bkt", Key=key)["LastModified"] for key in (*WANTED, "local")}
+cached = {key: s3.head_object(Bucket="bkt", Key=key)["LastModified"] for key in (*WANTED, "local", "later")}
+time.sleep(2)
+brisk.put("later", b"new\n")
 dev("heal")
 arden.wait_for(brisk.token(), 100)
 
@@ -45,4 +47,6 @@ for key, wanted in WANTED.items():
     check(f"{key}'s conditions", got == [wanted, "PreconditionFailed", "304"], got)
 got = body(s3, "local", IfModifiedSince=cached["local"])
 check("a file that only this site has changed (control)", got == "304", got)
+got = body(s3, "later", IfModifiedSince=cached["later"])
+check("a file that the other site has replaced later (control)", got == b"new\n", got)
 verdict("dates that do not go back, and the new bytes")
