@@ -8,7 +8,15 @@ A restart did not help. Once the nodes had room, the status listed the other 61 
 
 **Promise.** "If the data is lost with another site, `plait status` lists it as missing once you have retired that site. `declare-lost` then brings the earlier versions back" (docs/space.md).
 
-**Cause.** Not traced. In the failing runs one node had about 130 KiB free, and in the one that was examined only one node logged "no holder has these bytes". `Seeker::seek` in crates/core/src/copies/refill.rs lets a full disk skip
-each lack that `is_on_offer`, which goes by the other holders' reports. So full nodes may each take another's copy for whole.
+**Cause.** One search covers a frame of a pack, which can span many megabytes of batches without their data. A holder ends its answer at 2 MiB, and a search with such an answer proves nothing gone.
+A node with room stores that part, so its next search gets further. A full one drops it, and got the same answer in every sweep. Bytes were thus never listed if each of their holders also lacked, in the same frame,
+over 2 MiB that a neighbour had. A log of each sweep's lacks showed two such nodes.
 
-**Test.** The case of this name.
+**A wrong guess** was that full nodes each took another's copy for whole, through `is_on_offer`. That was false for the lacks that were stuck.
+
+**Fix.** After an answer that was cut short, a full disk asks the same holder for the rest. It leaves out what live holders say that they have, so that it does not fetch all of that in vain.
+
+**Cost.** One more question in such a search, or more where a holder has bytes that it does not yet report. Not timed.
+
+**Test.** The case of this name. Without the fix it failed in 4 of 22 runs, of which three had disks of unequal size. With it, 22 of 22 passed, 11 of them with such disks.
+The simulation cannot show the bug, since its disks name what they lack batch by batch.

@@ -1,4 +1,3 @@
-# xfail sometimes
 # heavy
 """Arden flushes some files, writes far more than fits on Brisk's three nodes, replaces the files, rotates a log, and is lost. Once it is retired, and
 all that the status lists as missing is declared lost, every file at Brisk must be readable or fail as lost. With `control`, Brisk's

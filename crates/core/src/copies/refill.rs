@@ -153,6 +153,7 @@ impl Seeker {
             true => (self.window + 1).min(MOST_AT_ONCE - 1),
             false => self.window / 2,
         };
+        let wanted = search.as_ref().map_or(0, |it| it.lack.bytes.bytes());
         for (start, bytes) in batches {
             let batch = Batch::parse_shipped(&bytes, lane, start).ok();
             if let Some(search) = &mut search {
@@ -168,8 +169,15 @@ impl Seeker {
                 add(self.found.0.entry(lane).or_default(), batch);
             }
         }
-        if let Some(search) = search {
-            self.go_on(cx, Search { is_thorough: search.is_thorough && is_all, ..search });
+        if let Some(mut search) = search {
+            if !is_all && cx.disk().is_full() && search.lack.bytes.bytes() < wanted {
+                // A full disk may keep none of it, so its next search would get no further than this one.
+                search.lack.bytes = offers(cx, lane).fold(search.lack.bytes, |rest, it| rest.without(&it));
+                search.holders.push(from);
+            } else {
+                search.is_thorough &= is_all;
+            }
+            self.go_on(cx, search);
         }
         self.begin_some(cx);
     }
@@ -204,12 +212,15 @@ fn process_of(cx: &Context, node: NodeId) -> Option<u64> {
         .map(|it| it.node_report.incarnation)
 }
 
-/// Whether a live holder says that it has the bytes.
+/// What each other live holder says that it has.
+fn offers(cx: &Context, lane: LaneId) -> impl Iterator<Item = Ranges> {
+    let others =
+        cx.directory().holders(lane).filter(|&(node, _)| node != cx.me() && cx.directory().is_up(node));
+    others.map(move |(node, held)| held.without(&cx.directory().listings()[&node].node_report.lacks(lane)))
+}
+
 fn is_on_offer(cx: &Context, lack: &Lack) -> bool {
-    cx.directory().holders(lack.lane).any(|(node, held)| {
-        let copies = held.without(&cx.directory().listings()[&node].node_report.lacks(lack.lane));
-        node != cx.me() && cx.directory().is_up(node) && copies.covers(&lack.batches)
-    })
+    offers(cx, lack.lane).any(|copies| copies.covers(&lack.batches))
 }
 
 /// Whether the node has said what it holds. After a site's restart, those that have yet to start are listed with empty
