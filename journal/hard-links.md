@@ -54,8 +54,12 @@ An overwrite is safe only while the fullest name stays, and keeps the appends th
 | Are from another site, and belong at the end | Written there, with no truncation | Such a lag lasts, so an appender at another site has caught the name up unseen. An append would double that. |
 
 The remover keeps the claim of the links until the name has gone, so that nobody copies it in between. That adds a claim and its release to each removal of a name whose file lives on. It was not timed.
+The append is refused if that claim is lost, since another mount may have added the same pieces by then.
 
-These remain, all by reading, and each needs a name that lags:
+An append puts the pieces at the end. So it can [move a write from its offset](bugs/mount/a_write_keeps_its_offset_when_a_hard_links_name_is_removed.md) or [reorder one program's appends](bugs/mount/appends_keep_their_order_when_a_hard_links_name_is_removed.md),
+and [the names differ](bugs/mount/a_killed_removal_leaves_a_hard_links_names_alike.md) if the removal then fails. Each overwrite that was tried instead lost closed appends.
+
+These remain too, all by reading, and each needs a name that lags:
 
 - Another site catches the name up while this one appends the same pieces. They are then there twice.
 - The write at the end lands on an unseen append whose writer had not caught the name up.

@@ -29,6 +29,12 @@ use crate::{Claim, Pending, Reader, Result, Session};
 /// The claims of links are those of names in this directory.
 const LINKS: &str = "claims of hard links";
 
+/// The name whose claim is that of the file's links, if it lists others.
+fn name_of_links(file: &Stat) -> Result<Option<Path>> {
+    let identity = file.identity().filter(|_| !file.ties.names().is_empty());
+    Ok(identity.map(|it| Path::file(format!("{LINKS}/{:x}", it.root))).transpose()?)
+}
+
 /// Whether a file has no names but these, if `removed` others have gone since there were too many to list.
 pub fn are_all_names(names: &[Stat], removed: u32) -> bool {
     let known = names.len() + removed as usize;
@@ -126,10 +132,7 @@ impl Reader {
 impl Session {
     /// The site's one right to change the file under all its names, if it lists others. Later views have all such changes so far.
     pub async fn claim_links(&self, file: &Stat) -> Result<Option<Claim>> {
-        let Some(identity) = file.identity().filter(|_| !file.ties.names().is_empty()) else {
-            return Ok(None);
-        };
-        let name = Path::file(format!("{LINKS}/{:x}", identity.root))?;
+        let Some(name) = name_of_links(file)? else { return Ok(None) };
         let claim = self.acquire(Wants::default().name(&name, Span::CREATION), self.1.timeout).await?;
         let names = file.ties.names().iter().chain([&file.path]);
         Ok(Some(names.fold(claim, |claim, name| claim.for_writes_to(self, name))))

@@ -10,6 +10,8 @@ Both calls succeeded, and `b` had `two` twice. That happened to about half of 12
 **Cause.** `level_for_removal` appends the pieces that `b` lacks in its view. Only the claim of the links keeps others from adding them too, and the append does not depend on that claim.
 Once it has expired, the `close` catches `b` up, and the remover's append follows. The overwrite that a removal made before `3e8fbdeb` could be repeated.
 
-**Fix.** Open. Close a file before it is linked.
+**Fix.** The append names the claim of the links, so a node refuses it once that is lost. The remover then claims them once more, and looks again.
 
-**Test.** The case of this name, expected to fail.
+**Cost.** The node asks the claim's voters before it takes that append. Only the removal of a name whose link lags pays for it. It was not timed.
+
+**Test.** The case of this name.

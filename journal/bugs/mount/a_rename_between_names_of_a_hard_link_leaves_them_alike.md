@@ -8,8 +8,10 @@ All calls succeeded. `a` then had `one two three` and `b` had `one three two`. L
 **The promise.** [A change through a mount reaches all names](../../../docs/mount.md#hard-links), and concurrent appends have one order.
 
 **Cause.** Since `3e8fbdeb`, `prepare_rename` has `level_for_removal` append what `b` lacks and give it the history of `a`. That is right only if `a` then goes. But `are_one_file` comes next, and ends the rename.
-Names with one history are never compared again. By reading, a removal that fails or is killed after that step leaves the same.
+Names with one history are never compared again.
 
-**Fix.** Open. Close a file before it is linked.
+**Fix.** The rename asks whether the two are one file before it catches anything up. It asks if either is known to be linked, which costs such a rename one look.
 
-**Test.** The case of this name, expected to fail.
+**Left.** [A removal that is killed](a_killed_removal_leaves_a_hard_links_names_alike.md).
+
+**Test.** The case of this name.

@@ -1,4 +1,3 @@
-# xfail sometimes
 """An append is in a hard link once, after a mount has stood still for over 10 s while it removed the name that had it.
 
 Its writer had opened the file before it was linked, and closes it meanwhile. In the control the mount is not stopped.

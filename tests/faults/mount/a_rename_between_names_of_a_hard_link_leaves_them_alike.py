@@ -1,4 +1,3 @@
-# xfail sometimes
 """The names of a hard link have the same bytes after a rename of one onto the other, which does nothing.
 
 One name lacked an append whose writer had not closed the file yet. In the control that writer has synced it.

@@ -8,12 +8,12 @@ use plait_model::ties::Relisting;
 use plait_model::{Block, Change, Path, Piece, limits};
 use plait_protocol::session::Draft;
 
-use super::edit_of;
+use super::{edit_of, name_of_links};
 use crate::{Reader, Result, Session};
 
 impl Session {
     /// Like [`Self::level`], before the name `leaving` is removed. That may keep another order of appends, so the caller keeps
-    /// the claim of the links until it has gone.
+    /// the claim of the links until it has gone. Appends cannot be repeated, so they are refused if that claim is lost.
     pub async fn level_for_removal(
         &self,
         view: &Reader,
@@ -34,9 +34,11 @@ impl Session {
         let vouched = source.pieces.iter().map(|piece| (*piece, piece.block().and_then(|_| vouchers.next())));
         let missing: Vec<_> =
             vouched.zip(lacks).filter_map(|(piece, lacks)| lacks.then_some(piece)).collect();
+        let claimed = name_of_links(own)?;
         let draft = |change: Change, vouchers: Vec<_>| Draft {
             edits: heirs.iter().map(|heir| edit_of(heir, change.clone())).collect(),
             vouchers: vouchers.repeat(heirs.len()),
+            claimed: claimed.clone(),
             ..Draft::default()
         };
         // An append erases nothing, but would double what another site has caught up unseen. That is likely only if

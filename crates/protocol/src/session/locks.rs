@@ -140,6 +140,7 @@ impl<W> Locks<W> {
                 );
             }
         }
+        claims.extend(draft.claimed.as_ref().and_then(|name| holding(LockKind::Name, name)));
         // The node refuses a lost claim, which the session then tries to regain.
         let held = claims.into_iter().filter(|(_, claim)| !claim.held.is_empty());
         let claims = held.filter_map(|(&key, claim)| Some(Grant { key, version: claim.granted? }));

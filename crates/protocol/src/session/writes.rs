@@ -28,6 +28,8 @@ pub struct Draft {
     /// See [`Op::is_awaited`].
     pub is_awaited: bool,
     pub series: Option<Series>,
+    /// A name that the session has claimed, however loosely. The change is refused if that claim is lost.
+    pub claimed: Option<plait_model::Path>,
 }
 
 impl Draft {

@@ -6,7 +6,7 @@
 
 use fuser::Errno;
 use futures::future::try_join_all;
-use plait_client::{Claim, Path, Stat, are_all_names, are_level};
+use plait_client::{Claim, Error, Path, Stat, are_all_names, are_level};
 use plait_model::ties::Relisting;
 
 use crate::backlog::Seq;
@@ -109,18 +109,26 @@ impl Volume {
             return Ok(None);
         }
         self.raise_link_count(ino, path).await;
-        let links = self.session.claim_links(&own).await.map_err(errno)?;
-        let handed = if self.open_at(path).is_some() {
-            self.gather_for_open_file(ino, Links::Leaving(path)).await
-        } else if is_relisted || !are_level(&names) || links.as_ref().is_some_and(Claim::is_news) {
-            self.level_linked_names(ino, Links::Leaving(path)).await.map(drop)
-        } else {
-            Ok(())
-        };
-        // A full site must let files go.
-        handed
-            .or_else(|errno| ensure(errno == Errno::ENOSPC || errno == Errno::EDQUOT, errno))
-            .map(|()| links)
+        let mut is_first = true;
+        loop {
+            let links = self.session.claim_links(&own).await.map_err(errno)?;
+            let is_news = !is_first || is_relisted || links.as_ref().is_some_and(Claim::is_news);
+            let handed = if self.open_at(path).is_some() {
+                self.gather_for_open_file(ino, Links::Leaving(path)).await
+            } else if is_news || !are_level(&names) {
+                self.level_linked_names(ino, Links::Leaving(path)).await.map(drop)
+            } else {
+                Ok(())
+            };
+            // A full site must let files go.
+            let Some(failure) = handed.err().filter(|it| ![Errno::ENOSPC, Errno::EDQUOT].contains(it)) else {
+                return Ok(links);
+            };
+            let Some(links) = links.filter(|_| is_first) else { return Err(failure) };
+            // Someone else may have caught the names up while the claim was lost, so it looks again.
+            ensure(links.release_unbroken().await == Err(Error::LockLost), failure)?;
+            is_first = false;
+        }
     }
 
     /// Follows the removal of a name. If the file had too many to list, and this mount has removed all but one, it tells that one.

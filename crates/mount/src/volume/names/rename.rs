@@ -53,10 +53,11 @@ impl Volume {
         if let Some(claim) = rename.held().filter(|_| !is_dir && split(&from).0 == split(&to).0) {
             self.names.bursts.note(&to, claim);
         }
-        let links = self.prepare_rename(&ends, rename.is_news()).await?;
+        let dir = self.check_ends(&ends, rename.is_news()).await?;
         if self.are_one_file(&from, &to).await? {
             return Ok(());
         }
+        let links = self.prepare_rename(&ends, &dir).await?;
 
         // Once sent it runs to its end, even if the caller gives up: the inodes must follow their files.
         let (caller, _waiting) = oneshot::channel();
@@ -135,10 +136,14 @@ impl Volume {
 
     /// A rename between two names of one file does nothing. The kernel sees to that, unless it took them for two files.
     async fn are_one_file(&self, from: &Path, to: &Path) -> Result<bool> {
-        let lists_source = |target: &Stat| target.ties.names().contains(from);
+        let is_linked = |name: &Stat| !name.ties.names().is_empty();
         let is_likely = {
             let State { cache, inodes, .. } = &*self.state.lock();
-            cache.known(to).flatten().or(inodes.stat_at(to)).is_some_and(lists_source)
+            [from, to]
+                .into_iter()
+                .flat_map(|it| [cache.known(it).flatten(), inodes.stat_at(it)])
+                .flatten()
+                .any(is_linked)
         };
         if !is_likely {
             return Ok(false);
@@ -147,8 +152,8 @@ impl Volume {
         Ok(matches!(&found[..], [Some(source), Some(target)] if source.is_link_of(target)))
     }
 
-    /// Comes between a rename's claim and its commit. Gives the claim of the target's links, to be kept until then.
-    async fn prepare_rename(&self, ends: &Ends, is_news: bool) -> Result<Option<Claim>> {
+    /// Follows a rename's claim. Gives the directory that [`Self::prepare_rename`] needs.
+    async fn check_ends(&self, ends: &Ends, is_news: bool) -> Result<Stat> {
         let Ends { from: (source, from), to: (target, to), is_dir } = ends;
         match is_dir {
             true => self.state.lock().cache.clear(self.writes.progress().acknowledged),
@@ -164,11 +169,17 @@ impl Volume {
             // Another mount may have linked it.
             self.look(to, |_, _| ()).await?;
         }
+        Ok(dir)
+    }
+
+    /// Comes before a rename's commit, and counts on the target to go. Gives the claim of its links, to be kept until then.
+    async fn prepare_rename(&self, ends: &Ends, dir: &Stat) -> Result<Option<Claim>> {
+        let Ends { from: (_, from), to: (_, to), is_dir } = ends;
         // A linked source's links are claimed next, and their holder may wait for no others.
         let is_plain = self.state.lock().inodes.stat_at(from).is_some_and(|it| it.ties.names().is_empty());
         let links = self.preserve(to).await?.filter(|_| is_plain);
         self.state.lock().writes.check_open()?;
-        self.make_explicit(&mut self.state.lock(), &dir)?;
+        self.make_explicit(&mut self.state.lock(), dir)?;
         if *is_dir && self.stat(from).await?.is_none() {
             // It has emptied, so the site has nothing to move yet.
             let emptied = self.look(from, |_, found| found).await?.ok_or(Errno::ENOENT)?;
@@ -212,7 +223,8 @@ impl Volume {
             let recovering = async {
                 let renamed = rename.recover().await.map_err(errno)?;
                 if let Renamed::Interrupted = renamed {
-                    links = self.prepare_rename(ends, true).await.map_err(|_| Errno::EIO)?;
+                    let dir = self.check_ends(ends, true).await.map_err(|_| Errno::EIO)?;
+                    links = self.prepare_rename(ends, &dir).await.map_err(|_| Errno::EIO)?;
                 }
                 Ok::<_, Errno>(renamed)
             };
