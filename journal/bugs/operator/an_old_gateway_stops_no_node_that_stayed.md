@@ -8,7 +8,7 @@ Brisk's two other nodes then opened no session, also 20 s after the old machine 
 **Promise.** In a partition local writes go on (docs/guarantees.md). A site that has lost its gateways is only cut off (docs/wan.md).
 
 **Cause.** Arden refuses the old machine, which stands aside. `while_at` in crates/node/src/moved.rs passes that on to every neighbour with as old a topology, whether or not that was moved.
-Only the later topology ends it, and that can come only through the new gateway. A node that stands aside takes no client, so by reading no `apply` at Brisk can bring it either.
+Only the later topology ends it, and that can come only through the new gateway. A node that stands aside takes no client, so an `apply` that reaches Brisk goes on without it.
 
 **Fix.** Open. Disable the old machine's service before `apply`.
 
