@@ -12,9 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use plait_model::{NodeId, Topology, codec};
+use plait_model::{NodeId, SiteId, Topology, codec};
 use plait_net::tls::Stream;
-use plait_protocol::wire::{self, Opening, Origin};
+use plait_protocol::wire::{self, Moves, Opening, Origin};
 use rand::seq::IteratorRandom;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -31,6 +31,12 @@ const PATIENCE: Duration = Duration::from_millis(500);
 fn origin_in(topology: &Topology, node: NodeId) -> Option<Origin> {
     let address = codec::checksum(topology.member(node)?.address.as_bytes());
     Some(Origin { topology_version: topology.version, address })
+}
+
+fn moves_in(topology: &Topology, site: SiteId) -> Moves {
+    let nodes = topology.member_ids().filter(|node| node.site == site);
+    let addresses = nodes.filter_map(|node| Some((node, origin_in(topology, node)?.address))).collect();
+    Moves { topology_version: topology.version, addresses }
 }
 
 impl Router {
@@ -60,7 +66,7 @@ impl Router {
             Ok(later) = topologies.wait_for(|it| origin.zip(origin_in(it, node)).is_some_and(has_left)) => {
                 Err(later.version)
             }
-            true = outdated, if node.site == self.me.site => Err(*self.moved_by.borrow()),
+            true = outdated, if node.site == self.me.site => Err(self.moved_by.borrow().topology_version),
             outcome = task => Ok(outcome),
         }
     }
@@ -78,23 +84,30 @@ impl Router {
     async fn ask(&self, node: NodeId) -> io::Result<()> {
         let (input, output) = tokio::io::split(self.connect(self.hops(node, 0)).await?);
         gateway::open(output, wire::VERSION, self.origin(), None, Opening::Direct)?.shutdown().await?;
-        receipts::expect(input, &Notify::new(), false).await.map(|version| self.note_move(version))
+        receipts::expect(input, &Notify::new(), false).await.map(|moves| self.note_move(moves))
     }
 
-    /// Another node says that this version of the topology has moved this one, or that other.
-    pub fn note_move(&self, version: u64) {
-        let is_news =
-            self.moved_by.send_if_modified(|known| std::mem::replace(known, version.max(*known)) < version);
+    /// Another node says that a later topology has moved this one, or that other. One that has stayed goes on.
+    pub fn note_move(&self, moves: Moves) {
+        let version = moves.topology_version;
+        let has_stayed = self.origin().is_some_and(|it| moves.addresses.contains(&(self.me, it.address)));
+        let is_news = self.moved_by.send_if_modified(|known| {
+            let is_news = !has_stayed && known.topology_version < version;
+            if is_news {
+                *known = moves;
+            }
+            is_news
+        });
         if is_news && self.stands_aside() {
             tracing::warn!(
                 version,
-                "a later topology has moved this node or a neighbour, so it serves nobody: stop it if this is an old machine"
+                "a later topology has moved this node, so it serves nobody: stop it if this is an old machine"
             );
         }
     }
 
     pub fn stands_aside(&self) -> bool {
-        let moved_by = *self.moved_by.borrow();
+        let moved_by = self.moved_by.borrow().topology_version;
         moved_by > 0 && self.topology.borrow().version < moved_by
     }
 
@@ -105,18 +118,21 @@ impl Router {
     }
 }
 
-/// Tells the dialler to stand aside until it has this version of the topology, if that is confirmed.
+/// Tells the dialler of the moves up to this version of the topology, if that is confirmed.
 pub async fn turn_away(
     shared: &Arc<Shared>,
     node: NodeId,
     version: u64,
     mut stream: Stream,
 ) -> io::Result<()> {
-    if !shared.heard_from_former_address(node) && *shared.router.moved_by.borrow() < version {
+    let (topology, heard) =
+        (shared.router.topology.borrow().clone(), shared.router.moved_by.borrow().clone());
+    if !shared.heard_from_former_address(node) && heard.topology_version < version {
         return Ok(());
     }
+    let moves = if topology.version < version { heard } else { moves_in(&topology, node.site) };
     let telling = async {
-        receipts::tell_of_move(&mut stream, version).await?;
+        receipts::tell_of_move(&mut stream, &moves).await?;
         // A close with bytes unread would reset the connection, and might drop the answer.
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)
     };

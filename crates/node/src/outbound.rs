@@ -220,7 +220,7 @@ async fn carry(
         sent = send_all(gateway::open(output, version, router.origin(), queue.zone, opening)?, first, queue) => sent,
         ended = receipts::expect(input, &written, matches!(opening, Opening::Routed(_))) => {
             router.note_move(ended?);
-            Err(io::Error::other("this node has been moved"))
+            Err(io::Error::other("one end has been moved"))
         }
     }
 }

@@ -8,14 +8,17 @@ use std::io;
 use std::time::Duration;
 
 use futures::FutureExt;
+use plait_model::codec;
+use plait_protocol::wire::Moves;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 const BEAT: u8 = 0;
 const RECEIPT: u8 = 1;
-/// Ends any connection whose sender has been [moved](crate::moved). A topology's version follows.
+/// Ends any connection whose sender may have been [moved](crate::moved). A length and [`Moves`] follow.
 const MOVED: u8 = 2;
+const MOST_BYTES: u32 = 1 << 20;
 const BEAT_EVERY: Duration = Duration::from_millis(500);
 const SILENCE: Duration = Duration::from_millis(2500);
 /// The first beat waits for the gateways' own dials too.
@@ -39,14 +42,21 @@ pub async fn give(mut back: impl AsyncWrite + Unpin, read: &Notify, beats: bool)
     }
 }
 
-pub async fn tell_of_move(mut back: impl AsyncWrite + Unpin, version: u64) -> io::Result<()> {
-    back.write_all(&[&[MOVED][..], &version.to_be_bytes()].concat()).await?;
+pub async fn tell_of_move(mut back: impl AsyncWrite + Unpin, moves: &Moves) -> io::Result<()> {
+    let body = codec::encode(moves);
+    back.write_all(&[&[MOVED][..], &(body.len() as u32).to_be_bytes(), &body].concat()).await?;
     back.flush().await
 }
 
+async fn hear_of_move(mut back: impl AsyncRead + Unpin) -> io::Result<Moves> {
+    let (length, mut body) = (back.read_u32().await?.min(MOST_BYTES), Vec::new());
+    back.take(length.into()).read_to_end(&mut body).await?;
+    codec::decode(&body, "moves").map_err(io::Error::other)
+}
+
 /// The sender's part, where `written` is told of each write that calls for a receipt. It returns only with an error, or
-/// with the version of a topology that has moved the sender.
-pub async fn expect(mut back: impl AsyncRead + Unpin, written: &Notify, beats: bool) -> io::Result<u64> {
+/// with the moves that the sender has missed.
+pub async fn expect(mut back: impl AsyncRead + Unpin, written: &Notify, beats: bool) -> io::Result<Moves> {
     let mut patience = if beats { FIRST_SILENCE } else { Duration::MAX };
     loop {
         let receipt = async {
@@ -61,7 +71,7 @@ pub async fn expect(mut back: impl AsyncRead + Unpin, written: &Notify, beats: b
         tokio::select! {
             biased;
             sign = receipt => if sign? == MOVED {
-                return timeout(SILENCE, back.read_u64()).await?;
+                return timeout(SILENCE, hear_of_move(&mut back)).await?;
             },
             () = written.notified().then(|()| sleep(STALLED_AFTER)) => {
                 return Err(io::Error::new(io::ErrorKind::TimedOut, "its bytes do not arrive"));

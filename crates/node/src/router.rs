@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use plait_model::{NodeId, Topology};
 use plait_net::config::NodeConfig;
 use plait_net::tls::{Dialer, Stream};
+use plait_protocol::wire::Moves;
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -36,8 +37,8 @@ pub struct Hop {
 pub struct Router {
     pub me: NodeId,
     pub topology: watch::Sender<Arc<Topology>>,
-    /// The last version of the topology for which another node has [turned this one away](crate::moved), or 0.
-    pub moved_by: watch::Sender<u64>,
+    /// The last moves for which another node has [turned this one away](crate::moved). Their version is 0 if none has.
+    pub moved_by: watch::Sender<Moves>,
     /// Whether it has [asked its neighbours](Self::ask_neighbours) about that.
     pub has_asked: watch::Sender<bool>,
     pub spares: Spares,
@@ -50,7 +51,7 @@ impl Router {
         Self {
             me: config.id,
             topology: watch::Sender::new(Arc::new(config.topology.clone())),
-            moved_by: watch::Sender::new(0),
+            moved_by: watch::Sender::default(),
             has_asked: watch::Sender::new(false),
             spares: Spares::default(),
             dialer: Dialer::new(&config.identity),

@@ -10,6 +10,8 @@ Brisk's two other nodes then opened no session, also 20 s after the old machine 
 **Cause.** Arden refuses the old machine, which stands aside. `while_at` in crates/node/src/moved.rs passes that on to every neighbour with as old a topology, whether or not that was moved.
 Only the later topology ends it, and that can come only through the new gateway. A node that stands aside takes no client, so an `apply` that reaches Brisk goes on without it.
 
-**Fix.** Open. Disable the old machine's service before `apply`.
+**Fix.** The refusal lists the present addresses of the site's nodes, and only a node whose address has changed stands aside.
 
-**Test.** The case of this name, expected to fail.
+**Cost.** A refusal has a few bytes for each node of the site.
+
+**Test.** The case of this name.

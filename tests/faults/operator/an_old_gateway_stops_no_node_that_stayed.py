@@ -1,5 +1,4 @@
 # needs root
-# xfail sometimes
 """Brisk's only gateway is stopped, and the operator at Arden, who cannot reach Brisk's other nodes, gives it a new address. Before the
 new machine is installed, the old one starts once more and is stopped again. Brisk is only cut off, so its two other nodes must go on
 serving. In the control the old machine stays off. Needs root, `ip` and `nft`."""

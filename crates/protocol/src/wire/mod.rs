@@ -51,6 +51,14 @@ pub struct Origin {
     pub address: u32,
 }
 
+/// Where a later topology has the nodes of a dialler's site.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Moves {
+    pub topology_version: u64,
+    /// Their checksums.
+    pub addresses: Vec<(NodeId, u32)>,
+}
+
 /// A zone, and the ids that the two ends' sites have there.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ZoneRoute {
