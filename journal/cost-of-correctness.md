@@ -130,7 +130,7 @@ two p99s, but the host may explain some or all of that. The hand-off was fresh i
 
 ## 0.13.0
 
-Release builds ran in turn on an otherwise idle machine with 32 cores, with their data in memory. Fixes after `149a178b` have not been timed.
+Release builds ran in turn on an otherwise idle machine with 32 cores, with their data in memory.
 
 | | `79f33035` | `149a178b` |
 | --- | ---: | ---: |
@@ -154,4 +154,27 @@ Release builds ran in turn on an otherwise idle machine with 32 cores, with thei
 
 The commands were `plait bench handoff`, the same with `--workflow --seconds 10`, `bench/mount.py --files 2000 --mib 512` and `plait bench s3 --seconds 4`. No hand-off had an error or a wrong result.
 
-A mount's `untar` and `cp` take a fifth longer, and S3 serves a tenth fewer small requests. The workflow's p99 is nine times as long. That is not traced; it began on a new cluster, whose first changes of name wait for a lease's term.
+The same ran again at `76a0e008`, with a hand-off of 20 s. Its second run lacked processors, which waited 629 s for their host against at most 82 s in the others. Later fixes have not been timed.
+
+| | `79f33035` | `76a0e008` |
+| --- | ---: | ---: |
+| Hand-off: acknowledged, median, ms | 1.9, 1.9, 1.9 | 1.9, 2.3, 2.0 |
+| Hand-off: acknowledged, p99, ms | 3.3, 3.4, 3.6 | 3.5, 26.5, 3.6 |
+| Hand-off: visible elsewhere, p99, ms | 111, 165, 112 | 110, 163, 112 |
+| Hand-off: the nodes' CPU, s | 103, 100, 99 | 104, 121, 110 |
+| Workflow on a new cluster: acknowledged, p99, ms | 8.9, 21.6, 8.8 | 385, 1,401, 412 |
+| Workflow, run there again: acknowledged, median, ms | 4.8, 5.7, 5.1 | 5.0, 183, 5.3 |
+| The same: p99, ms | 9.3, 17.0, 12.1 | 10.3, 836, 12.4 |
+| Mount: `untar`, s | 4.43, 7.73, 5.38 | 10.60, 12.47, 10.50 |
+| Mount: `cp`, s | 7.13, 8.13, 8.12 | 12.71, 20.66, 13.49 |
+| Mount: `rm`, s | 3.06, 3.15, 3.00 | 2.64, 3.92, 2.59 |
+| Mount: `committers`, s | 1.31, 1.55, 1.23 | 1.34, 1.66, 1.53 |
+| Mount: `stream_out`, s | 0.78, 0.88, 0.80 | 0.69, 0.82, 0.79 |
+| Mount: `stream_in`, s | 0.59, 0.51, 0.37 | 0.47, 0.56, 0.36 |
+| S3: puts of 4 KiB a second, one client | 303, 331, 259 | 271, 93, 286 |
+| S3: the same, 192 clients | 12,121, 11,845, 12,283 | 9,865, 4,018, 10,198 |
+| S3: gets of them | 85,231, 60,945, 80,652 | 87,478, 20,710, 70,808 |
+| S3: eight puts of 64 MiB at once, MB/s | 1,358, 768, 1,609 | 1,137, 1,322, 1,378 |
+
+By the medians, a mount's `untar` now takes twice as long as in 0.12.0, and its `cp` two thirds longer. Both create files with `O_EXCL`, which [waits for the site's writes](bugs/locks/an_exclusive_create_spares_a_plain_write_that_has_returned.md).
+S3 takes a fifth fewer small puts, and serves a tenth fewer gets. The workflow's p99 is longer only on a new cluster, probably because its first changes of name wait for a lease's term.

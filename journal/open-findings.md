@@ -8,9 +8,15 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 - A restored site's rename of new blocks [still does not count as late](bugs/renames/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) in two narrow cases: a clock that was ahead, and a backup from the cluster's first retention window.
 - At a site of more than three nodes, the check before an upgrade can miss a hard link of 0.6.0, since a node sees only its own shards.
 - Of a Python file that is never finalised, what a compressor or a foreign wrapper still buffers is not kept. The process fails.
+- A disk that was replaced under 0.12.0 gets the note of a departure at its upgrade. By reading, it then does not join old copies that have a write's only copy.
+- A displaced file with two users' appends belongs to its first writer, who can dismiss both.
+- By reading, an interrupted `declare-lost` never makes the `before-loss` snapshots that it had put off, and salvage is skipped if the last range was never shown.
 
 ## Answers
 
+- A cut-off site once called other sites' new cuts expired, just after a site was added back. A mount's directory rename gave `EINVAL` twice beside other renames and faults. Neither was reproduced.
+- `plait lost` can list appends to a removed name of a hard link, though the other name shows them.
+- With two of five nodes absent after a power cut, `set_attrs` times out and blames another session.
 - A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python's appender gets no answer from the panel for 2 s.
 - A directory's rename raised `ExpiredError` though it took effect, once, when most of its site lost power. It was not reproduced. By reading it was a resent rename, and that path now looks again.
 - While an emptied node sought a lost range, the status once left it out of `missing` for about 5 s. It did not say "caught up" meanwhile. The simulation did not show it for a site's own lane, for a retired site's,
@@ -20,6 +26,9 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Progress
 
+- With two of five nodes absent after a power cut, no index replica became ready for four minutes, in 2 of 7 runs.
+- By reading, two renames that cross can each hold one claim of links and wait for the other.
+- `get` through two stacked fsspec caches refuses a URL from `unstrip_protocol`, and `plait lost --get` refuses a directory in old copies.
 - A batch from before 0.10.0 stays listed as missing if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
 - By reading, an older Linux can hang a mount that is killed while it drops pages, or [a name behind `/dev/fd/N`](dropping-names.md), until `umount -f`. Linux 7.3 did not for a name.
 - On 498 machines, a long run fell 45 s behind, and in another a reader stayed behind after a node was paused. [Neither is traced](the-peak.md#0120).

@@ -10,6 +10,7 @@ The test of pairs hid this, since it makes other calls between the two. A faster
 
 **Fix.** The claim of a name that must be new first waits for what the site has acknowledged. It does not wait for the mount's own writes, so a large one holds up no other program's creation.
 
-**Cost.** Each such creation asks every node of the site once, and waits until the writes before it are published.
+**Cost.** Each such creation asks every node of the site once, and waits until the writes before it are published. A mount's `untar` of 2,000 files [went from about 6.4 s to 10.6 s](../../cost-of-correctness.md#0130), with other fixes of that time.
+The longest wait of a `mkdir` beside a node's death or pause rose from about 0.2 s to 0.5 s.
 
 **Test.** `tests/faults/locks/an_exclusive_create_spares_a_plain_write_that_has_returned.py`.
