@@ -10,6 +10,6 @@ Those nodes went on counting it as down, and every flush failed. Further runs of
 **Cause.** The other nodes answer at the old address, so the gateway cannot catch up, and its topology counts only as an introduction. `check` in crates/core/src/round/topologies.rs
 refuses one that moves its sender. Arden's confirmed topology ends at the gateway, which does not pass that word on.
 
-**Fix.** Open. Run `apply` from where it reaches the site's other nodes.
+**Fix.** Open. Run `apply` from where it reaches the site's other nodes, until the site is healthy. Some runs there exit 0 and change nothing, probably since their session is with the gateway.
 
 **Test.** The case of this name, expected to fail.
