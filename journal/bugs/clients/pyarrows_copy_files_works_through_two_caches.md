@@ -8,6 +8,8 @@
 
 **Cause.** `_Reporting.copy` in `_arrow.py` calls `cp_file` on the top layer. A cache looks that up in the class of the layer below, and a second cache's class has only fsspec's abstract one.
 
-**Fix.** Open. Use one cache.
+**Fix.** It calls the lowest layer's.
 
-**Test.** The case of this name, expected to fail.
+**Cost.** None.
+
+**Test.** The case of this name.

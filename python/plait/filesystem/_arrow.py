@@ -10,6 +10,7 @@ from typing import Any
 
 from .._saving import SavedOnClose
 from ._base import is_ours
+from ._layers import layers
 
 
 class _Reporting:
@@ -23,7 +24,8 @@ class _Reporting:
 
     def copy(self, source: str, target: str) -> None:
         """fsspec's would expand a pattern, and enter a directory."""
-        self._fs.cp_file(source, target)
+        (lowest, source), (_, target) = (layers(self._fs, name)[-1] for name in (source, target))
+        lowest.cp_file(source, target)
 
     def open(self, *args: Any, **options: Any) -> Any:
         file = self._fs.open(*args, **options)

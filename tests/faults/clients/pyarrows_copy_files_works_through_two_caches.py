@@ -1,4 +1,3 @@
-# xfail
 """pyarrow's `copy_files` copies a file within `simplecache::filecache::plait://`. In the control there is one cache."""
 
 import sys
