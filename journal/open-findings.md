@@ -15,6 +15,7 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 ## Answers
 
 - A cut-off site once called other sites' new cuts expired, just after a site was added back. A mount's directory rename gave `EINVAL` twice beside other renames and faults. Neither was reproduced.
+- By reading, a slow `open` through a cache can put older bytes under a name that `open_local` has just given to another process.
 - `plait lost` can list appends to a removed name of a hard link, though the other name shows them.
 - With two of five nodes absent after a power cut, `set_attrs` times out and blames another session.
 - A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python's appender gets no answer from the panel for 2 s.
@@ -27,6 +28,7 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 ## Progress
 
 - With two of five nodes absent after a power cut, no index replica became ready for four minutes, in 2 of 7 runs.
+- Two nodes were moved onto empty disks while an old machine kept running, and the site did not recover. That was seen once.
 - By reading, two renames that cross can each hold one claim of links and wait for the other.
 - `get` through two stacked fsspec caches refuses a URL from `unstrip_protocol`, and `plait lost --get` refuses a directory in old copies.
 - A batch from before 0.10.0 stays listed as missing if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
