@@ -69,6 +69,7 @@ Each range was new when it ran. [Earlier runs](simulation.md#runs-up-to-0120) ha
 | `dad12fe1` | 3,200 from 40,020,000, and 3,200 from 2,040,020,000 | 1 and 0 |
 | `eed5958d` | 3,500 from 41,000,000, and 3,000 from 2,041,000,000 | 1 and 0 |
 | Shortly before `6a999555` | 1,500 ordinary ones, and 1,500 that harm no disk | 0 and 0 |
+| `868c449d` | 1,000 from 42,000,000, and 1,000 from 2,042,000,000 | 0 and 0 |
 
 Of the 20 at `149a178b`, one was [the oracle's](bugs/seeds/a_discarded_first_attempt_counted_as_a_copy.md). In 18 a site gave no views. Twelve of those pass on that commit once [an empty site is asked again](bugs/seeds/an_empty_site_waited_beside_one_that_served.md),
 and the operator retires a site that a new cluster never met. The other six, such as 2040007019 and 40005797, were not replayed with the final fix. Of the later ones, 40009383 is [fixed](bugs/seeds/a_session_whose_held_back_write_is_gone_has_no_later_one_acknowledged.md). These are open:
