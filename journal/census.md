@@ -21,7 +21,7 @@ on a full disk the pass answers without it. An entry stands for one piece of one
 So a death that is missed wastes space, and loses nothing.
 
 ## What was measured
-A sweep after 1,000 deletes takes 78 ms of CPU at 10 million files, against 11 s for a pass (docs/index.md).
+A sweep after 1,000 deletes takes 78 ms of CPU at 10 million files, against 11 s for a pass (docs/internals/index.md).
 
 Where everything dies young in a small replica, the census loses. Its look-ups follow the deaths, whereas passes were held to
 4% of a core by their rests. A put and a delete took 291 · 294 · 300 µs of server CPU with passes, and 320 · 310 · 331 with the

@@ -12,7 +12,7 @@ These were compared on paper; only the last was built.
 | --- | --- |
 | Shards send holders a notice for each record that dies | A holder that was down, or is refilled, has missed notices that the index has since dropped. Shared blocks need counts, and a count is wrong after one repeated message. |
 | A reverse index from block to record | A second row for every write, on the path that sets the fresh rate. |
-| Look up each record as the floor passes it | A look-up takes 10 to 30 µs (docs/index.md), for every write, whether or not anything died. |
+| Look up each record as the floor passes it | A look-up takes 10 to 30 µs (docs/internals/index.md), for every write, whether or not anything died. |
 | **A holder asks all shards what is still named** | Chosen. A replica answers from a pass over its records, which a [census](census.md) keeps up to date. |
 
 Its safety is one sentence: a byte goes only if one replica of every shard, having the whole horizon, has answered one

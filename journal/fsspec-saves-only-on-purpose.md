@@ -50,7 +50,7 @@ would leave the locks of writers and iterators, and a handler may also wait for 
 50 ms now continues on a thread of its own while handlers run.
 
 ## Since
-A process that drops a file [now fails](bugs/hard/a_dropped_file_is_saved_as_a_local_one_is.md), and the reading of handlers
+A process that drops a file [now fails](bugs/saving/a_dropped_file_is_saved_as_a_local_one_is.md), and the reading of handlers
 [fails safe](bugs/saving/a_close_that_cleans_up_saves_nothing.md).
 
 ## No bytes vanish

@@ -57,4 +57,4 @@ to a core, a flush then held up writes for 8 s, so it is 5.
   size arrives, and the size and last operation stay. The model test found it. States now carry a hash of their writes' keys.
 - Two aims are missed. A present look-up takes 8 µs at a million files and more as the caches cover less; its
   profile is flat, spread over searches of cold index and data blocks. A listing gives 740,000 names a
-  CPU-second, with much of it in copying and in allocating each item's path and metadata. docs/index.md has the figures.
+  CPU-second, with much of it in copying and in allocating each item's path and metadata. docs/internals/index.md has the figures.

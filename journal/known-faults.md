@@ -1,6 +1,6 @@
 # The faults that were known in 0.12.0, and where each stands
 
-The numbers are those in the names of cases, such as `k06_*`. The [README](../README.md#known-issues) has the open ones that a test shows.
+The numbers are those in the names of cases, such as `k06_*`. The [README](../docs/known-issues.md) has the open ones that a test shows.
 "Argued" means that the journal has an argument that no fix exists.
 
 ## Lost data

@@ -8,7 +8,7 @@
     plait check run --mounts
 
 `tests/test_mount_differential.py` compares seeded random calls with a local disk. fsx 0.3.2 and
-[the history checker](../docs/testing.md) pass. pjdfstest 0.2.2, as root, skips 21 tests, passes 235 and fails these:
+[the history checker](../docs/internals/testing.md) pass. pjdfstest 0.2.2, as root, skips 21 tests, passes 235 and fails these:
 
 | Tests | Count | Reason |
 | --- | ---: | --- |

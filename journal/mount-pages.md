@@ -45,7 +45,7 @@ instead. It does so for every write with an offset, since the kernel may drop a 
 60 µs (43 to 164) against 36 (21 to 93) with `O_APPEND`, which then needed no such look: seven runs of a debug build at a load of 30.
 Keeping the last caller's file open cut the look itself from 13 to 3 µs, timed once from Python.
 
-For `io_submit` it [reads the requests from the caller's memory](bugs/hard/an_asynchronous_append_keeps_what_others_appended.md).
+For `io_submit` it [reads the requests from the caller's memory](bugs/posix/an_asynchronous_append_keeps_what_others_appended.md).
 It cannot see `io_uring`, or a caller that it may not trace. The kernel adds only `O_SYNC` and `O_DSYNC` to a write's flags, so any design
 without the look must guess. A write at the kernel's size, into a file that has grown since, is an append for one program and the first
 rank's share of a file for another. Moving only past others' *appends* misplaces a deliberate overwrite, and still lets two such appenders

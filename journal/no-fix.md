@@ -25,7 +25,7 @@ Most that fall have one flaw. They show that two runs look alike and need differ
 
 ## SQLite at two sites
 
-**[Argument](bugs/hard/sqlite_at_two_sites_keeps_every_row.md).** A site that is cut off must take the commit, since local writes go on. No order of two commits to one page keeps both rows.
+**[Argument](bugs/locks/sqlite_at_two_sites_keeps_every_row.md).** A site that is cut off must take the commit, since local writes go on. No order of two commits to one page keeps both rows.
 
 **Attempt.** The second step holds, and the first does not. SQLite asks for an exclusive lock before it writes, and nothing says that both sites must grant it.
 
@@ -37,7 +37,7 @@ Two sites that each create the database have two files, of which one wins whole.
 
 ## An unseen `RWF_APPEND`
 
-**[Argument](bugs/hard/an_append_that_the_mount_cannot_see.md).** It reaches the mount as the same request as a `pwrite` at the end, and the two need different results.
+**[Argument](bugs/posix/an_append_that_the_mount_cannot_see.md).** It reaches the mount as the same request as a `pwrite` at the end, and the two need different results.
 
 **Attempt.** That covers one request. [The table of options](mount-pages.md#rwf_append) itself tells them apart with a second one, and turned that down for its cost. Refusing both would be right too.
 

@@ -1,7 +1,7 @@
 # The node's folders, and one owner for each part of its state
 
 In 0.8.0 the node was a module of `protocol`. Its `Context` had 31 public fields, and its modules imported each other in a loop.
-It is now the crate `core`. [The architecture](../docs/architecture.md#inside-the-node) has the folders and the owners.
+It is now the crate `core`. [The architecture](../docs/internals/architecture.md#inside-the-node) has the folders and the owners.
 
 ## The proof that nothing changed
 

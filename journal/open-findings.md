@@ -1,6 +1,6 @@
 # Open findings
 
-Faults that reading or the simulation has suggested. No test shows them, unless one is named. The [README](../README.md#known-issues) has the others,
+Faults that reading or the simulation has suggested. No test shows them, unless one is named. The [README](../docs/known-issues.md) has the others,
 and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Data
@@ -62,7 +62,7 @@ Each range was new when it ran. [Earlier runs](simulation.md#runs-up-to-0120) ha
 | `79f33035` | 20,000 from 9,200,000 | 44 |
 | Shortly before `7c119fa5` | 4,000 from 20,000,000 | 1, the oracle's |
 | Shortly before `cdeb8964` | 800 from 22,000,000 | 2, since fixed |
-| `ff6077c6` | 1,200 from 31,000,000 | 1, [since fixed](bugs/seeds/a_write_that_only_a_lost_sites_unshipped_put_would_void_is_freed.md) |
+| `ff6077c6` | 1,200 from 31,000,000 | 1, [since fixed](bugs/copies/a_write_that_only_a_lost_sites_unshipped_put_would_void_is_freed.md) |
 | `ff6077c6` | 1,200 from 2,031,000,000, which harm no disk | 0 |
 | `149a178b` | 8,600 from 40,000,000, and 8,200 from 2,040,000,000 | 16 and 4 |
 | Shortly before `a5b74467` | The next 4,500 and 4,900 | 3 and 0 |
@@ -71,13 +71,13 @@ Each range was new when it ran. [Earlier runs](simulation.md#runs-up-to-0120) ha
 | Shortly before `6a999555` | 1,500 ordinary ones, and 1,500 that harm no disk | 0 and 0 |
 | `868c449d` | 1,000 from 42,000,000, and 1,000 from 2,042,000,000 | 0 and 0 |
 
-Of the 20 at `149a178b`, one was [the oracle's](bugs/seeds/a_discarded_first_attempt_counted_as_a_copy.md). In 18 a site gave no views. Twelve of those pass on that commit once [an empty site is asked again](bugs/seeds/an_empty_site_waited_beside_one_that_served.md),
-and the operator retires a site that a new cluster never met. The other six, such as 2040007019 and 40005797, were not replayed with the final fix. Of the later ones, 40009383 is [fixed](bugs/seeds/a_session_whose_held_back_write_is_gone_has_no_later_one_acknowledged.md). These are open:
+Of the 20 at `149a178b`, one was [the oracle's](bugs/copies/a_discarded_first_attempt_counted_as_a_copy.md). In 18 a site gave no views. Twelve of those pass on that commit once [an empty site is asked again](bugs/stalls/an_empty_site_waited_beside_one_that_served.md),
+and the operator retires a site that a new cluster never met. The other six, such as 2040007019 and 40005797, were not replayed with the final fix. Of the later ones, 40009383 is [fixed](bugs/copies/a_session_whose_held_back_write_is_gone_has_no_later_one_acknowledged.md). These are open:
 
 | Seed | What fails |
 | --- | --- |
-| 2040002519 at `eed5958d` | After a vouch, [a rename is repeated](bugs/seeds/a_rename_is_not_repeated_while_a_dead_node_has_its_first_attempt.md) while a dead node has its first attempt. It has a marked test. |
-| 40012543, 40022649 at `eed5958d` | A retirement [ends an early session needlessly](bugs/seeds/an_early_session_outlasts_a_retired_sites_write_that_it_never_saw.md). It has a marked test. |
+| 2040002519 at `eed5958d` | After a vouch, [a rename is repeated](bugs/stale_writes/a_rename_is_not_repeated_while_a_dead_node_has_its_first_attempt.md) while a dead node has its first attempt. It has a marked test. |
+| 40012543, 40022649 at `eed5958d` | A retirement [ends an early session needlessly](bugs/stalls/an_early_session_outlasts_a_retired_sites_write_that_it_never_saw.md). It has a marked test. |
 | 41002010 at `eed5958d` | Two of a site's disks are emptied, the third node is down, and the operator vouches falsely before any site has answered. The site shows an old view as it fills, and publishes a rename of bytes that were freed. That is K19's open part, and has no scripted test. One script, which held back the delete's lane as the site filled, did not show it: the rename waited. |
 | 40009677 at `0bf41153` | A site stays 8 bytes short of copies. Every node had freed those two writes, which a later truncation had taken. After a restart, holders seek them as archived, and cannot give up while a destroyed site is unretired. No file needs them. They probably turned void after they were freed, but seven scripts of that did not show it. |
 

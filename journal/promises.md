@@ -4,7 +4,7 @@ An independent reading of the manual of 0.12.0 found 22 promises that were weake
 another or with the five promises (D). Gaps in the numbers are entries that had ended before.
 
 The easy way to end a disagreement is to copy the exception to the other page. That is how most of the 22 arose, and it hides bugs. So the stronger statement holds. If Plait
-does not keep it, that is an open bug, with a line in the [known issues](../README.md#known-issues), even if the fix would take speed work or a feature.
+does not keep it, that is an open bug, with a line in the [known issues](../docs/known-issues.md), even if the fix would take speed work or a feature.
 
 A name is a test that is expected to fail. Unless a row says otherwise, no fix of an open entry was tried in 0.13.0.
 

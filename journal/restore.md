@@ -10,7 +10,7 @@ again. Only that look admits a write. Sameness is the test that `cp` uses. The o
 | --- | --- |
 | Hold the whole tree | No. Jobs below it would wait for hours. |
 | A loose claim | No. A restore that is suspended for longer than a lease would wake and write over a new file. With a prompt claim it fails, and can be run again. |
-| A put that yields to any file under it | It would spare other sites' files and plain writes under way, which no claim reaches. But it is a new kind of record, and a file that readers had seen would turn into an older one. [Built and unfinished](bugs/together/a_file_under_a_restored_link_is_listed_as_lost.md). |
+| A put that yields to any file under it | It would spare other sites' files and plain writes under way, which no claim reaches. But it is a new kind of record, and a file that readers had seen would turn into an older one. [Built and unfinished](bugs/copies/a_file_under_a_restored_link_is_listed_as_lost.md). |
 | The mark of a put that expects a vacant path | Taken, for regular files. What lies under such a put stays in `plait lost`. History had called every marked put a rename, and now needs an origin for that. |
 
 **A final link.** Following it always would make `restore --overwrite latest`, meant to point the link back, overwrite the whole run behind it. Never following it made `restore latest` a silent

@@ -199,7 +199,7 @@ The last fixes left most traces as they were, so that zero says little about oth
 `7b0e71c`. One was the oracle's error. In the other a name was created twice: a lock's new voters were not told what its holders had written.
 Both are mended, and **new seeds should be expected to fail about as often**.
 
-Many failures were the oracle's, and docs/testing.md lists what it now lets pass. Faults are so dense that 74% of calls may time out. No rule of the history checker holds close-to-open.
+Many failures were the oracle's, and docs/internals/testing.md lists what it now lets pass. Faults are so dense that 74% of calls may time out. No rule of the history checker holds close-to-open.
 
 At `6ba0434`, 4 of 4,000 new seeds from 1,000,000,000 failed, and none of 3,000 lower ones. At `d43f68d`, about one in 1,500 did. The bugs that were fixed between have their files
 in [bugs](bugs). These are left:
@@ -266,11 +266,11 @@ a fault that is left out changes every later draw. So a replay now tells its sto
 
 | Of the 44 | Cause |
 | ---: | --- |
-| 14 | A hand-off times out. They pass with two fixes: of [a stopped lane](bugs/seeds/a_lane_goes_on_after_a_reset_on_a_healed_link.md), and of [a snapshot at the last site](bugs/seeds/the_last_site_shows_a_snapshot_while_a_node_is_down.md). Eleven have the second's pattern, and the other three were not traced. |
+| 14 | A hand-off times out. They pass with two fixes: of [a stopped lane](bugs/stalls/a_lane_goes_on_after_a_reset_on_a_healed_link.md), and of [a snapshot at the last site](bugs/views/the_last_site_shows_a_snapshot_while_a_node_is_down.md). Eleven have the second's pattern, and the other three were not traced. |
 | 13 | The oracle, or the simulated operator. Most went by what had ever been stored, and not by what the disks have now. |
 | 5 | False conflicts. |
-| 4 | [New stamps below the floor](bugs/seeds/new_writes_sort_above_the_floor.md). |
-| 4 | One each: [a read lease](bugs/seeds/a_cache_is_never_behind_a_recall_after_a_restore.md), [an old digest](bugs/seeds/an_old_digest_makes_no_site_caught_up.md), [a freed void write](bugs/seeds/a_write_that_two_rewrites_made_void_is_kept.md), and [a write under a quota](bugs/seeds/a_waiting_site_acknowledges_a_write_under_a_quota.md). |
+| 4 | [New stamps below the floor](bugs/views/new_writes_sort_above_the_floor.md). |
+| 4 | One each: [a read lease](bugs/views/a_cache_is_never_behind_a_recall_after_a_restore.md), [an old digest](bugs/operator/an_old_digest_makes_no_site_caught_up.md), [a freed void write](bugs/copies/a_write_that_two_rewrites_made_void_is_kept.md), and [a write under a quota](bugs/stalls/a_waiting_site_acknowledges_a_write_under_a_quota.md). |
 | 1 | A void write is not listed after a declared loss. The list probably took a rename for undone that the fold did not. |
 | 3 | [Open](open-findings.md#the-simulation). |
 

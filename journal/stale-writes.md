@@ -12,7 +12,7 @@ Only the last was built.
 | --- | --- |
 | Stamp the write again when it is sealed | A session resends under the same key, so two copies would become two writes. |
 | Clear each put and delete by a later batch, as renames are | It doubles the syncs of the commonest write, and that batch can be late too. |
-| Restart the node in place, and let it [discard as after a crash](bugs/stalls/a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since.md) | A restarted node is no witness. Beside a dead one that can need an operator. |
+| Restart the node in place, and let it [discard as after a crash](bugs/stale_writes/a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since.md) | A restarted node is no witness. Beside a dead one that can need an operator. |
 | Give a lane up whenever a batch is old and its writer has left | At a site whose disks are all slow, each impatient session would throw out the patient ones' writes, without end. |
 | **Close each place where a write can wait** | Chosen. |
 
@@ -25,7 +25,7 @@ Only the last was built.
 | In its node, for votes, causes or a count | After a standstill of 1 s, the node drops its connection. |
 
 A node gives a lane up if it has stood still for 1 s with unsealed writes. It also does if a batch is 1 s old, one of its writers is gone, and the fault is
-plainly its own: it hears no other machine, a majority does not hear it, or it waits only for its own disk. So it does if it waits for [its only partner](bugs/core/a_delete_beside_a_partners_stalled_disk_spares_what_was_flushed.md). A copy that a partner already has then shows at once, like a dead node's.
+plainly its own: it hears no other machine, a majority does not hear it, or it waits only for its own disk. So it does if it waits for [its only partner](bugs/stale_writes/a_delete_beside_a_partners_stalled_disk_spares_what_was_flushed.md). A copy that a partner already has then shows at once, like a dead node's.
 
 ## What went wrong on the way
 The partner first asked whether the author still *writes* the lane. A restarted node also seals its former lanes, and never answered for those, so acknowledged writes stayed hidden. It now asks whether the author still seals that far.

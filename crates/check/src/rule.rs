@@ -1,4 +1,4 @@
-//! The rules, each of which checks one promise. `docs/testing.md` describes them.
+//! The rules, each of which checks one promise. `docs/internals/testing.md` describes them.
 
 use std::fmt;
 

@@ -3,7 +3,7 @@
 //!
 //! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `conflicts`, `steps`, `as_of`, `folders`, `void_writes`, `late`, `voided`, `ends`, `history`, `summaries`,
 //! `version`, `undoing`, `record`, and then `absent`, `fold`, `key` and `table`.
-//! `compat` has the rules for what earlier releases stored. docs/index.md has the stored format.
+//! `compat` has the rules for what earlier releases stored. docs/internals/index.md has the stored format.
 
 mod absent;
 mod activity;

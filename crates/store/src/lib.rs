@@ -1,5 +1,5 @@
 //! A node's disk. It carries out the jobs of [`plait_model::disk`] on real files, which
-//! `docs/formats.md` describes.
+//! `docs/internals/formats.md` describes.
 //!
 //! One thread at a time changes what a lane holds, and reports it before the next has its turn.
 //! So a lane's `Synced` and `Damaged` reports arrive in the order in which they became true.

@@ -8,6 +8,6 @@
 
 **Cause.** fsspec's `cat_ranges` does not strip the protocol, so it keeps a second copy under the whole URL. Plait dropped only the copy of the stripped name.
 
-**Fix.** Every read strips the name, and [checks its copy's version](../together/a_cache_shows_a_change_past_it_or_through_a_link.md).
+**Fix.** Every read strips the name, and [checks its copy's version](../history/a_cache_shows_a_change_past_it_or_through_a_link.md).
 
 **Test.** The case of this name.

@@ -1,6 +1,6 @@
 # A starting node discarded the last copy of acknowledged writes
 
-**Found by** an independent test of the fix that [discards unsealed batches](../stalls/a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since.md). No release had it.
+**Found by** an independent test of the fix that [discards unsealed batches](../stale_writes/a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since.md). No release had it.
 
 **How it showed.** Two nodes of five acknowledged puts while cut off, and lost power. One lost its disk, and the operator moved that node to the other's machine. The other then started and truncated the puts.
 

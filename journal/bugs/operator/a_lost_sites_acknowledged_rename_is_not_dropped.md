@@ -10,7 +10,7 @@
 without a silent site. So the cutter notes the prepared floor at each retirement, and a rename that this had not passed counts as cleared, unless its lane shows otherwise.
 A later cutter lacks that note. But once the floor is beyond a rename's place, the stored horizon says whether it was ever given up.
 
-**Tried first.** Counting all of a retired site's renames as cleared [let in dropped ones](../stalls/a_dropped_rename_stays_dropped_when_its_site_is_retired.md).
+**Tried first.** Counting all of a retired site's renames as cleared [let in dropped ones](../stale_writes/a_dropped_rename_stays_dropped_when_its_site_is_retired.md).
 Storing the time in the topology was not built. It would change a signed format to close only the first gap below.
 
 **What is left,** by reading. The rename is still dropped if the cutter changes while the floor lies between its view and its place in the lane.

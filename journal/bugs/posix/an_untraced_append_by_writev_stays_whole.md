@@ -6,7 +6,7 @@
 written from 301 buffers.
 
 **Cause.** The kernel splits the call, and no request says that another follows. [The
-first fix](../hard/a_small_append_by_writev_stays_whole.md) reads the call from `/proc`.
+first fix](a_small_append_by_writev_stays_whole.md) reads the call from `/proc`.
 
 **A wrong claim.** This file said that no fix is possible, since such a program sends the same requests for one call as for two. That overlooked the kernel's
 lock on the file, which is free only between calls.

@@ -4,7 +4,7 @@
 
 **How it showed.** A job and its node hung past the retention window, with a rename of an empty log on its way. Others appended to the log through open files, and deleted it.
 When the node went on, the appends came back as a late file whose bytes were freed: reads timed out, and flushes failed in every container.
-If some replicas had pruned the appends, [one cut listed different files](../stalls/one_cut_lists_the_same_files_after_a_hung_machines_rename.md).
+If some replicas had pruned the appends, [one cut listed different files](../stale_writes/one_cut_lists_the_same_files_after_a_hung_machines_rename.md).
 
 **Cause.** A record was late only by the blocks that it named, and was let in if those were there. But a rename also uncovers the writes that it missed.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** A node crashed with the only copy of a delete, and others flushed appends to that file. Its partner died later. When the first node returned, the delete voided the appends.
 
-**Cause.** Only the partner had [the account](a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since.md) which proves that the delete was never sealed.
+**Cause.** Only the partner had [the account](../stale_writes/a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since.md) which proves that the delete was never sealed.
 
 **Fix.** An ended term's account never changes, so any node can give it. The partner sends it to two *deputies* on other machines, which store it. A starting node takes a deputy's word if the partner stays silent,
 the deputy has caught up, and its own disk is not known to be a copy.

@@ -34,7 +34,9 @@ def new_batches(node):
     """The segment, place and size of each batch in the rename's lanes."""
     for segment in sorted((CLUSTER / node).glob("data/lanes/*/*.seg")):
         data, place = segment.read_bytes(), 0
-        while segment.parent.name not in before and data[place : place + 3] == b"PLT":  # See docs/formats.md.
+        while (
+            segment.parent.name not in before and data[place : place + 3] == b"PLT"
+        ):  # See docs/internals/formats.md.
             size = 40 + sum(int.from_bytes(data[place + k : place + k + 4], "little") for k in (4, 24))
             yield segment, place, size
             place += size

@@ -37,7 +37,7 @@ check("two machines have the files (control)", len(holders) == 2, holders)
 shutil.rmtree(CLUSTER / holders[0] / "data")
 for pack in () if "control" in sys.argv else stored(holders[1], "*.pack"):
     damaged = bytearray(pack.read_bytes())
-    damaged[-5] ^= 1  # The directory's checksum; see docs/formats.md.
+    damaged[-5] ^= 1  # The directory's checksum; see docs/internals/formats.md.
     pack.write_bytes(damaged)
 run("plait", "dev", "up", CLUSTER)
 

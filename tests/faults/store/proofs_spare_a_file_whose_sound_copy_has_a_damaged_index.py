@@ -39,7 +39,7 @@ path, offset = place(A[0], "results/51")
 flip(path, offset + 7)
 path, offset = place(A[1], "results/51")
 segment = path.read_bytes()
-header = segment.rindex(b"PLT\x01", 0, offset)  # docs/formats.md has the layout.
+header = segment.rindex(b"PLT\x01", 0, offset)  # docs/internals/formats.md has the layout.
 index = header + 40 + int.from_bytes(segment[header + 4 : header + 8], "little")
 if "control" in sys.argv:
     flip(path, place(A[1], "results/52")[1] + 7)

@@ -1,4 +1,4 @@
-//! Injects faults at random, several at once, within the fault model of docs/testing.md.
+//! Injects faults at random, several at once, within the fault model of docs/internals/testing.md.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

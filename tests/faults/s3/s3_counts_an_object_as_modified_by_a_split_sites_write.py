@@ -1,0 +1,31 @@
+# xfail
+"""Two of a site's five nodes are split off, and acknowledge an append. The majority takes a later one, and an S3 client notes the
+object's date. Once the split has healed, no condition on that date may say "not modified". In the control there is no split."""
+
+import time
+
+from _s3 import body, client, until
+from rig import A, at, check, dev, up, verdict
+from triggers import CONTROL, at_node
+
+up("--s3", "--node-links", "--threads", "1", nodes=5)
+with at(container="bkt", timeout=100) as session:
+    session.put("log", b"old\n")
+s3, few, most = client(), at_node("arden-4", "bkt", timeout=100), at_node("arden-0", "bkt", timeout=100)
+few.put("other", b"")
+for node in () if CONTROL else A:
+    dev("partition", node, "arden-3")
+    dev("partition", node, "arden-4")
+few.append("log", b"early\n")
+time.sleep(2)  # The header has whole seconds.
+most.append("log", b"late\n")
+until(lambda: body(s3, "log")[-5:] == b"late\n", 100)
+answer = s3.get_object(Bucket="bkt", Key="log")
+date, cached = answer["LastModified"], answer["Body"].read()
+dev("heal")
+until(lambda: "early" in str(body(s3, "log")), 100)
+present = body(s3, "log")
+for condition, wrong in ("IfModifiedSince", "304"), ("IfUnmodifiedSince", present):
+    got = body(s3, "log", **{condition: date})
+    check(condition, present == cached or got != wrong, f"{got!r}, after {cached!r} became {present!r}")
+verdict("no date to vouch for changed bytes")
