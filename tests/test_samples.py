@@ -12,7 +12,7 @@ from deployments import Deployment, loopback_network
 from harness import eventually, noise
 from recording import FOLDER, NETWORK, SITES, describe, describe_the_past
 
-RELEASES = [f"0.{minor}.0" for minor in range(1, 13)]
+RELEASES = [f"0.{minor}.0" for minor in range(1, 14)]
 
 
 def unpack(version, folder):

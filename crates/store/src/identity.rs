@@ -9,9 +9,10 @@ use plait_model::{NodeId, ShardId, codec};
 use crate::directory;
 use crate::error::{Error, is_shortage};
 
-const FORMAT: &str = "13";
+const FORMAT: &str = "14";
 /// The earlier ones have only what the present one can read too.
-const KNOWN_FORMATS: [&str; 13] = ["1", "2", "3", "4", "5", "6", "7", "8", "9", "10", "11", "12", FORMAT];
+const KNOWN_FORMATS: [&str; 14] =
+    ["1", "2", "3", "4", "5", "6", "7", "8", "9", "10", "11", "12", "13", FORMAT];
 const IDENTITY: &str = "identity";
 const COPY: &str = "identity.copy";
 const DRAFT: &str = "identity.new";

@@ -21,7 +21,7 @@ use plait_model::{NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 
 /// The version of the wire format.
-pub const VERSION: u32 = 13;
+pub const VERSION: u32 = 14;
 
 /// A topology's version, and a checksum that orders different ones of one version.
 pub type TopologyStamp = (u64, u32);

@@ -49,8 +49,8 @@ fn a_fresh_mount_and_an_index_are_not_foreign() {
 #[test]
 fn a_newer_format_is_refused() {
     let dir = tempdir().unwrap();
-    fs::write(dir.path().join("identity"), "plait\nformat 14\nanything else\n").unwrap();
-    assert!(matches!(refusal(dir.path(), owner()), Error::Format { found, .. } if found == "14"));
+    fs::write(dir.path().join("identity"), "plait\nformat 15\nanything else\n").unwrap();
+    assert!(matches!(refusal(dir.path(), owner()), Error::Format { found, .. } if found == "15"));
 }
 
 #[test]

@@ -114,7 +114,7 @@ fn data_is_freed_in_the_sample_directory() {
     let found = rig.blocks(old.iter().chain([&large]).map(|batch| batch.header.data()));
     assert_eq!(found, [Some("first".into()), Some("second".into()), None, Some(FRAME.into()), None]);
     // The first release would take the pack's batches for missing.
-    assert!(fs::read_to_string(dir.path().join("identity")).unwrap().contains("format 13"));
+    assert!(fs::read_to_string(dir.path().join("identity")).unwrap().contains("format 14"));
 }
 
 /// The sample's batches, without the data of the second. `PLAIT_RECORD_PACK` records it anew.
