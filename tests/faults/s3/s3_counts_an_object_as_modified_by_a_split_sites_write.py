@@ -5,14 +5,16 @@ object's date. Once the split has healed, no condition on that date may say "not
 import time
 
 from _s3 import body, client, until
-from rig import A, at, check, dev, up, verdict
+from rig import A, check, dev, up, verdict
 from triggers import CONTROL, at_node
 
 up("--s3", "--node-links", "--threads", "1", nodes=5)
-with at(container="bkt", timeout=100) as session:
-    session.put("log", b"old\n")
 s3, few, most = client(), at_node("arden-4", "bkt", timeout=100), at_node("arden-0", "bkt", timeout=100)
+most.put("log", b"old\n")  # So the majority has a copy.
 few.put("other", b"")
+few.wait_for(most.token(), 100)
+most.wait_for(few.token(), 100)
+until(lambda: body(s3, "log") == b"old\n", 100)
 for node in () if CONTROL else A:
     dev("partition", node, "arden-3")
     dev("partition", node, "arden-4")
@@ -22,6 +24,7 @@ most.append("log", b"late\n")
 until(lambda: body(s3, "log")[-5:] == b"late\n", 100)
 answer = s3.get_object(Bucket="bkt", Key="log")
 date, cached = answer["LastModified"], answer["Body"].read()
+check("the majority lacks the early append (control)", CONTROL or cached == b"old\nlate\n", cached)
 dev("heal")
 until(lambda: "early" in str(body(s3, "log")), 100)
 present = body(s3, "log")
