@@ -1,159 +1,267 @@
 #!/usr/bin/env bash
 # Runs every check. It needs Rust and Python 3.11 or later, and installs cargo-nextest, and Python's tools into .venv.
 #   ./test.sh                  everything
-#   ./test.sh quick            the tests that take little time, side by side, and no linters
+#   ./test.sh quick            the tests that take little time, and no linters
 #   ./test.sh rust             rustfmt, clippy, the Rust tests and a few planted bugs
 #   ./test.sh python [ARG...]  ruff, mypy and the end-to-end tests; the arguments go to pytest
 # With OTHER_PYTHON, the path of another release's interpreter, the Python module is tested there too, with the oldest fsspec.
 set -euo pipefail
 cd "$(dirname "$0")"
 
-step() {
-    echo "== [$((SECONDS / 60)) min $((SECONDS % 60)) s] $*"
-    "$@"
+# Phases run side by side. Each has a log here, which is printed when the phase ends.
+logs=$PWD/target/test-logs
+declare -A running
+
+clock() {
+    printf '%d:%02d' $(($1 / 60)) $(($1 % 60))
 }
 
-# A check that fails does not keep the later ones from running.
-failed=()
-check() {
-    step "$@" || failed+=("$*")
+# Runs the function $1 as a phase. A phase that fails does not keep the others from running.
+# The background ignores interrupts unless told otherwise, and tests send them.
+phase() {
+    local began=$SECONDS outcome=passed
+    echo "== $(clock "$began") $1 begins"
+    (trap - INT QUIT; "$@") >"$logs/$1.log" 2>&1 &
+    wait $! || { outcome=FAILED; echo "$1" >>"$logs/failed"; }
+    local line
+    line="$(clock "$began") to $(clock $SECONDS) $1 $outcome in $(clock $((SECONDS - began)))"
+    echo "$line" >>"$logs/times"
+    flock "$logs/times" cat "$logs/$1.log" - <<<"== $line"
+}
+
+start() {
+    phase "$@" &
+    running[$1]=$!
+}
+
+finish() {
+    local name
+    for name; do
+        [ -z "${running[$name]:-}" ] || wait "${running[$name]}"
+        unset "running[$name]"
+    done
+}
+
+# Ends the run if one of these phases has failed.
+need() {
+    finish "$@"
+    ! grep --quiet --line-regexp --file <(printf '%s\n' "$@") "$logs/failed" || report
 }
 
 report() {
-    [ ${#failed[@]} -eq 0 ] || { printf 'FAILED: %s\n' "${failed[@]}" >&2; exit 1; }
+    wait
+    printf '\n== Phases\n'
+    sort --numeric-sort "$logs/times"
+    if [ ! -s "$logs/failed" ]; then
+        rm -rf "${memory:-}"
+        echo "All checks passed in $(clock $SECONDS)."
+        exit 0
+    fi
+    printf '\n== Failed\n'
+    while read -r name; do
+        echo "$name, in $logs/$name.log"
+        sed -nE 's/^(FAILED|ERROR) (tests\/.*)/    \2/p; s/^ +(FAIL|TIMEOUT|SIG[A-Z]+) \[[^]]*\] +(\([^)]*\) )?/    /p' \
+            "$logs/$name.log" | cut -c -200 | sort --unique
+    done <"$logs/failed"
+    [ -z "${memory:-}" ] || echo "The nodes' logs are in $memory."
+    exit 1
 }
 
-# The first function gets the cores that the second leaves idle.
-beside() {
-    (failed=(); renice --priority 19 --pid $BASHPID >/dev/null; "$1"; report) &
-    local first=$!
-    "$2"
-    wait $first || failed+=("$1")
+# Runs each command, even after one has failed.
+each() {
+    local command code=0
+    for command; do
+        echo "$ $command"
+        eval "$command" || code=1
+    done
+    return $code
 }
 
-lint_rust() {
-    check cargo fmt --all --check
-    check cargo clippy --workspace --all-targets --locked -- -D warnings
-    check cargo fmt --manifest-path fuzz/Cargo.toml --check
+# $1 for every 32 cores, and at least $2. More cores add nothing.
+share() {
+    local cores count
+    cores=$(nproc)
+    count=$(($1 * (cores < 32 ? cores : 32) / 32))
+    echo $((count < $2 ? $2 : count))
+}
+
+# The rest of this phase gets only the cores that the tests leave idle.
+give_way() {
+    renice --priority 19 --pid $BASHPID >/dev/null
+}
+
+# Rust
+
+build_rust_tests() {
+    give_way
+    command -v cargo-nextest >/dev/null || cargo install --locked cargo-nextest
+    cargo test --workspace --locked --no-run
+}
+
+rust_tests() {
+    cargo nextest run --workspace --locked "$@"
+}
+
+rust_linters() {
+    give_way
     # The fuzzers have no lock file of their own: they take the workspace's versions.
     cp Cargo.lock fuzz/
-    check cargo clippy --manifest-path fuzz/Cargo.toml --target-dir target --no-default-features -- -D warnings
-}
-
-install_nextest() {
-    command -v cargo-nextest >/dev/null || step cargo install --locked cargo-nextest
-}
-
-test_rust() {
-    install_nextest
-    check cargo nextest run --workspace --locked
-    check cargo test --workspace --locked --doc
+    each 'cargo fmt --all --check' \
+        'cargo fmt --manifest-path fuzz/Cargo.toml --check' \
+        'cargo test --workspace --locked --doc' \
+        'cargo clippy --workspace --all-targets --locked -- -D warnings' \
+        'cargo clippy --manifest-path fuzz/Cargo.toml --target-dir target --no-default-features -- -D warnings'
 }
 
 planted_bugs() {
-    check crates/sim/plant.py --sample "$@"
+    give_way
+    crates/sim/plant.py --sample
 }
 
-# These have no time limits, and take a quarter of the cores.
-patient_checks() {
-    local share
-    share=$(workers 4 1 8)
-    export CARGO_BUILD_JOBS=$share
-    lint_rust
-    planted_bugs --threads "$share"
+# The arguments go to nextest.
+all_of_rust() {
+    phase build_rust_tests
+    phase rust_tests "$@" &
+    phase rust_linters
+    phase planted_bugs
+    wait
 }
 
-install_python_tools() {
-    [ -x .venv/bin/python ] || step python3 -m venv .venv
-    step .venv/bin/pip install --quiet --disable-pip-version-check --requirement tests/requirements.txt
+# Python
+
+install_tools() {
+    [ -x .venv/bin/python ] || python3 -m venv .venv
+    .venv/bin/pip install --quiet --disable-pip-version-check --requirement tests/requirements.txt
 }
 
-build() {
-    export VIRTUAL_ENV="$PWD/.venv" PATH="$PWD/.venv/bin:$PATH"
-    step cargo build --workspace --locked
-    step maturin develop
+# With the features that the module gives its dependencies, so that maturin compiles none of them again.
+build_command() {
+    cargo build --locked --package plait-cli --package plait-python --bin plait
+    # Building the Rust tests replaces the original while it runs.
+    install -D target/debug/plait "$PLAIT_BINARY"
 }
 
-lint_python() {
-    check ruff format --check
-    check ruff check
-    check mypy
+build_module() {
+    maturin develop
+    [ -z "${OTHER_PYTHON:-}" ] || { rm -rf target/wheel; maturin build --out target/wheel; }
 }
 
-end_to_end() {
-    # Each worker runs clusters of nine nodes.
-    local workers
-    workers=$(workers 4 2 8)
-    if [ $# -gt 0 ]; then
-        check pytest --numprocesses $workers --dist worksteal "$@"
-        return
+build_for_python() {
+    export VIRTUAL_ENV=$PWD/.venv PATH=$PWD/.venv/bin:$PATH PLAIT_BINARY=$PWD/target/tested/plait
+    start install_tools
+    start build_command
+    need install_tools build_command
+    start build_module
+    need build_module
+    # Dozens of clusters that sync to one disk would stall each other.
+    if [ "$(df --output=avail --block-size=1G /dev/shm | tail -1)" -ge "$(share 48 8)" ] &&
+        ! findmnt --options +noexec /dev/shm >/dev/null; then
+        memory=$(mktemp --directory /dev/shm/plait-XXXX)
+        chmod 1777 "$memory"
+    else
+        echo "/dev/shm is too small or runs no programs, so all clusters are on disk."
     fi
-    check pytest --numprocesses $workers --dist worksteal --ignore tests/test_faults.py
-    [ -z "${OTHER_PYTHON:-}" ] || other_python $workers
 }
 
-# One for every $1 cores, but from $2 to $3.
-workers() {
-    local count=$(($(nproc) / $1))
-    echo $((count < $2 ? $2 : count > $3 ? $3 : count))
+python_linters() {
+    give_way
+    each 'ruff format --check' 'ruff check' mypy
 }
 
-# These mostly wait, so more run at once.
+# The runs of pytest that start from now on are one pool, which always admits $1 tests. See tests/pool.py.
+new_pool() {
+    PLAIT_TEST_POOL=$(mktemp --directory "$logs/pool-XXXX")
+    export PLAIT_TEST_POOL
+    (cd "$PLAIT_TEST_POOL" && seq --format slot-%g "$1" | xargs touch)
+}
+
+# $1 workers run the tests with the marks $2.
+run_pytest() {
+    "${pytest:-pytest}" --numprocesses "$1" --maxschedchunk 1 --durations 10 -m "($2) ${only:-}" "${@:3}"
+}
+
+in_memory() {
+    [ -z "${memory:-}" ] || export TMPDIR=$memory
+    "$@"
+}
+
+# These mostly wait.
 light_cases() {
-    check pytest --numprocesses "$(workers 1 4 24)" --maxschedchunk 1 -m "not heavy" tests/test_faults.py
+    in_memory run_pytest "$(share 40 4)" "not (heavy or timed or disk)" tests/test_faults.py
 }
 
-heavy_cases() {
-    check pytest --numprocesses "$(workers 4 1 8)" --dist worksteal -m heavy tests/test_faults.py
+busy_tests() {
+    in_memory run_pytest "$(share 16 2)" "(heavy or not case) and not (timed or disk)"
 }
 
-quick_rust() {
-    check cargo nextest run --workspace --locked --profile quick
+disk_tests() {
+    run_pytest "$(share 6 1)" "disk and not timed"
 }
 
-quick_python() {
-    check pytest --numprocesses "$(workers 2 2 16)" --dist worksteal -m "not slow"
+timed_tests() {
+    in_memory run_pytest "$(share 16 2)" timed
 }
 
 other_python() {
-    local venv=target/other-python
-    step "$OTHER_PYTHON" -m venv --clear $venv
-    step maturin build --out $venv
-    local oldest
+    local venv=target/other-python oldest
+    "$OTHER_PYTHON" -m venv --clear $venv
     oldest=$(sed -n 's/.*"fsspec>=\([0-9.]*\)".*/\1/p' pyproject.toml)
-    step $venv/bin/pip install --quiet --disable-pip-version-check $venv/plait-*.whl "fsspec==$oldest" \
+    $venv/bin/pip install --quiet --disable-pip-version-check target/wheel/plait-*.whl "fsspec==$oldest" \
         --requirement <(grep -E '^(dask|pandas|pyarrow|pytest|zarr)' tests/requirements.txt)
-    check $venv/bin/pytest --numprocesses "$1" --dist worksteal \
+    pytest=$venv/bin/pytest in_memory run_pytest "$(share 4 1)" "not case" \
         tests/test_{fsspec,fsspec_{caches,errors,safety,transactions},processes,unsaved_files}.py \
         tests/test_python_{appends,files,leases,saving,saving_threads}.py
 }
 
+pool_of_tests() {
+    new_pool "$(share 20 3)"
+    start light_cases
+    start busy_tests
+    start disk_tests
+    [ -z "${OTHER_PYTHON:-}" ] || start other_python
+    finish light_cases busy_tests disk_tests other_python
+}
+
+# Tests that limit the time of a call run when the others have ended.
+last_tests() {
+    new_pool "$(share 8 1)"
+    phase timed_tests
+}
+
+rm -rf "$logs"
+mkdir -p "$logs"
+touch "$logs/failed" "$logs/times"
+
 case "${1:-all}" in
     all)
-        beside install_python_tools test_rust
-        build
-        lint_python
-        beside patient_checks end_to_end
-        light_cases
-        heavy_cases
+        build_for_python
+        all_of_rust --test-threads "$(share 8 1)" &
+        start python_linters
+        pool_of_tests
+        last_tests
         ;;
     quick)
-        install_nextest
-        install_python_tools
-        step cargo test --workspace --locked --no-run
-        build
-        beside quick_rust quick_python
+        unset OTHER_PYTHON
+        only="and not slow"
+        build_for_python
+        { phase build_rust_tests; phase rust_tests --profile quick --test-threads "$(share 16 1)"; } &
+        pool_of_tests
+        last_tests
         ;;
-    rust) lint_rust; test_rust; planted_bugs ;;
+    rust) all_of_rust ;;
     python)
-        install_python_tools
-        build
-        lint_python
-        end_to_end "${@:2}"
-        [ $# -gt 1 ] || { light_cases; heavy_cases; }
+        [ $# -eq 1 ] || unset OTHER_PYTHON
+        build_for_python
+        start python_linters
+        if [ $# -eq 1 ]; then
+            pool_of_tests
+            last_tests
+        else
+            pytest --numprocesses "$(share 8 2)" --dist worksteal "${@:2}" | tee "$logs/pytest.log" ||
+                echo pytest >>"$logs/failed"
+        fi
         ;;
     *) sed -n '2,7s/^# //p' "$0" >&2; exit 2 ;;
 esac
 
 report
-echo "All checks passed."

@@ -14,6 +14,7 @@ pytest.register_assert_rewrite("harness", "mounts")
 from harness import BINARY, Cluster, run  # noqa: E402
 from mounts import mounted, mounted_blind  # noqa: E402
 
+pytest_plugins = ["pool"]
 os.environ.pop("PLAIT_CONFIG", None)
 
 

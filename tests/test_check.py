@@ -2,7 +2,10 @@
 
 import re
 
+import pytest
 from harness import run
+
+pytestmark = pytest.mark.timed
 
 
 def test_open_files_names_and_locks_hold_while_nodes_die_and_holders_stall():

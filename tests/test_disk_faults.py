@@ -10,6 +10,8 @@ import pytest
 from harness import PATIENCE, Cluster, Load, eventually, noise, paths, run
 from preload import failing_on
 
+pytestmark = pytest.mark.disk
+
 SYNCS = b"int fdatasync(int fd) { return TRIGGERED ? (errno = EIO, -1) : syscall(SYS_fdatasync, fd); }"
 SEGMENT_READS = b"""
 ssize_t pread64(int fd, void *into, size_t len, off_t at) {

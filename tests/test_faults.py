@@ -7,7 +7,9 @@ its top say how to run it:
     # xfail sometimes        the bug is open, and the case may miss it
     # may miss               the bug is fixed, and the case may miss its trigger
     # also: ARGUMENTS        one more run, with arguments; a mark may follow, after a semicolon
-    # heavy                  it takes minutes of processor time, so it does not run beside the light ones
+    # heavy                  it takes minutes of processor time, so few such run at once
+    # timed                  it gives a call a few seconds or less, so it runs after the other tests
+    # disk                   it needs a real disk, as do all in store/; the others may run in memory
     # needs root
 
 A mark never excuses an experiment that did not run. A case that may miss its bug exits with 3 if it has
@@ -37,6 +39,8 @@ MARKS = {
     "xfail sometimes": pytest.mark.xfail(raises=BrokenPromiseError, reason="a known issue, in a race"),
     "may miss": pytest.mark.may_miss,
     "heavy": pytest.mark.heavy,
+    "timed": pytest.mark.timed,
+    "disk": pytest.mark.disk,
     "needs root": pytest.mark.skipif(os.geteuid() != 0, reason="needs root"),
 }
 
@@ -46,8 +50,9 @@ def runs(case):
     lines = [line.removeprefix("# ") for line in top]
     plain = [line for line in lines if not line.startswith("also: ")]
     more = [line.removeprefix("also: ").split("; ") for line in lines if line not in plain]
-    root = [line for line in plain if line == "needs root"]
-    for arguments, *marks in [["", *plain], *(it + root for it in more)]:
+    plain += ["disk"] * (case.parent.name == "store")
+    common = [line for line in plain if line in ("timed", "disk", "needs root")]
+    for arguments, *marks in [["", *plain], *(it + common for it in more)]:
         name = "-".join([f"{case.parent.name}/{case.stem}", *arguments.split()])
         slow = [pytest.mark.slow] if name in SLOW else []
         yield pytest.param(case, arguments.split(), id=name, marks=[MARKS[mark] for mark in marks] + slow)
@@ -56,8 +61,8 @@ def runs(case):
 RUNS = [it for case in sorted(FOLDER.glob("*/[!_]*.py")) for it in runs(case)]
 
 
-# The slow ones start first, so that no worker is left with one at the end.
-@pytest.mark.parametrize("case, arguments", sorted(RUNS, key=lambda it: it.id not in SLOW))
+@pytest.mark.case
+@pytest.mark.parametrize("case, arguments", RUNS)
 def test_case(case, arguments, tmp_path, request):
     # A file and not a pipe, which a process that the case leaves behind would keep open.
     with (tmp_path / "output").open("w+", errors="replace") as output:

@@ -234,6 +234,7 @@ except plait.ExpiredError:
 
 
 @IN_A_RACE
+@pytest.mark.timed
 def test_a_stopped_mount_that_only_read_delays_no_writer(cluster, container, mount, tmp_path):
     ((top := mount()) / "d").mkdir()
     (top / "d/f").write_bytes(b"x")

@@ -13,6 +13,8 @@ import zlib
 
 import pytest
 
+pytestmark = pytest.mark.disk
+
 FIRST, LAST = map(int, os.environ.get("PLAIT_SEEDS", "1-8").split("-"))
 STEPS, SLOTS = 1500, 4
 # Times that a call sets lie before this, and the clock's lie after it.

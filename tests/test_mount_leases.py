@@ -116,6 +116,7 @@ def test_nothing_that_the_kernel_keeps_is_behind_a_marker(mount, arden, site):
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["stopped", "killed"])
+@pytest.mark.timed
 def test_a_silent_holder_costs_one_wait_and_gives_nothing_outdated(
     cluster, container, arden, mount, tmp_path, fault
 ):
@@ -150,6 +151,7 @@ def has_name(path):
 
 
 @pytest.mark.parametrize("make", [os.mkdir, os.mknod], ids=["directory", "file"])
+@pytest.mark.timed
 def test_mounts_that_race_for_names_that_both_keep_do_not_stall(mount, make):
     # Each race has new mounts, lest one learn from a stall to keep nothing. Every other is a control.
     control = [mount("arden", "--no-read-leases") for _ in range(2)]

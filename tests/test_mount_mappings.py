@@ -99,6 +99,7 @@ def test_a_mapped_files_new_size_follows_what_was_written_through_another_mappin
 
 
 @pytest.mark.parametrize("mounting", [mounted, mounted_by_caller])
+@pytest.mark.timed
 def test_mapped_files_that_are_resized_at_once_do_not_wait_for_each_other(
     cluster, container, tmp_path, mounting
 ):

@@ -73,6 +73,7 @@ FOLLOWERS = {
 }
 
 
+@pytest.mark.timed
 def test_no_call_stalls_behind_an_untraced_append_or_misses_it(blind_mount):
     """Many of these hold the file's lock in the kernel, which the mount otherwise waits for."""
     for name, follow in FOLLOWERS.items():
@@ -86,6 +87,7 @@ def test_no_call_stalls_behind_an_untraced_append_or_misses_it(blind_mount):
             assert time.monotonic() - began < 2.5, name
 
 
+@pytest.mark.timed
 def test_resizing_a_mapped_file_stalls_no_untraced_append(blind_mount):
     """The append waits for the mapping's pages, which the kernel holds until the truncation is answered."""
 

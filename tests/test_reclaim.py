@@ -11,6 +11,8 @@ import pytest
 from harness import PATIENCE, Cluster, eventually, noise, paths
 from mounts import mounted
 
+pytestmark = pytest.mark.disk
+
 BRIEF = "--retention=1s"
 SIZE = 4096
 

@@ -1,3 +1,4 @@
+# timed
 """A user who may write to one container puts 1,000 files of one byte, whose paths have just under 4,096 bytes
 and 2,046 levels. The puts may be refused or slowed, but a user of another container must be served within a
 second meanwhile, and no node may pass 1 GiB. With `control` the paths are as long, and have 17 levels."""

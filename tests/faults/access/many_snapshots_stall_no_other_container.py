@@ -1,3 +1,4 @@
+# timed
 """A user who may write to one container changes a file and makes a snapshot, up to 30,000 times, and leaves.
 No document limits their number, and a refusal is fine. Once the retention window has passed them, a user of
 another container must still be served within a second, also after all nodes have restarted. With `control`

@@ -1,3 +1,4 @@
+# timed
 """One file has gathered just under the 1 MiB of metadata that a file may have. A user who may only read asks
 for its attributes 512 times in one `stat_many`, from three sessions at once. The calls may be answered or
 refused, but a user of another container must be served within a second, and no node may pass 1 GiB. With

@@ -1,3 +1,4 @@
+# timed
 """Threads share a session with `timeout=1`. Half call `create` in a loop, and half `put`. The site's nodes hang. Every call must end within
 a few time-outs, with its result or an error. Variant: `rename` (they rename directories instead). Control: all threads call `put`."""
 

@@ -1,3 +1,4 @@
+# timed
 """At a site of five nodes a program appends to a file under `flock`, and its `fsync` returns. Before that is
 published (the cutter pauses for a moment), its mount dies, and so do the two nodes with the write. A program
 in another mount then takes the lock. It may wait or fail; if it reads the file, that must have the synced

@@ -1,3 +1,4 @@
+# timed
 """Brisk has a backlog from Arden, and a step there has written a result through an early session, with a plain put. The operator adds a node
 to Brisk. No node restarts or fails. Ordinary sessions must still be able to `create` new files there, without waiting for the WAN.
 Control: no node is added."""

@@ -1,4 +1,5 @@
 # also: again
+# timed
 """Two jobs write small files at Corvel, on good links, while `plait admin retire corvel --yes` runs. It must retire the site with
 every acknowledged file at Arden, or refuse without stopping the jobs for seconds. With `again` the command is killed once it has
 closed the site, the jobs are stopped, and it is run again, as `health` advises: the site must end retired or open.

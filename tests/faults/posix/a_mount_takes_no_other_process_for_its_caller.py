@@ -1,4 +1,5 @@
 # needs root
+# timed
 """A mount and its program run in a PID namespace whose `/proc` is the outer one's, as after `unshare --pid --fork`. There the program's
 number belongs to a busy thread of something else. A write must not wait for that. Both namespaces are the case's own.
 Control: the inner one has its own `/proc`."""

@@ -1,3 +1,4 @@
+# timed
 """A program sets one column of a `numpy.memmap`, which has closed its first descriptor, and flushes it.
 That must cost about what it does with the descriptor still open. Control: it is left open both times."""
 

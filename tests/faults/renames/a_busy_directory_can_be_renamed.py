@@ -1,3 +1,4 @@
+# timed
 """Eight programs in two mounts make links in a directory without a pause. A third mount renames it back and
 forth. Each rename must return promptly, and leave nothing behind."""
 

@@ -1,3 +1,4 @@
+# timed
 """60 `multiprocessing` workers each try to rename a directory onto one that is not empty, catch the error and end.
 A creation in the directory must not wait afterwards. With `control` each worker closes its session, rather than drop it."""
 

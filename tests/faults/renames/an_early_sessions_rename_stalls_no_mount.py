@@ -1,3 +1,4 @@
+# timed
 """Brisk has a backlog from Arden. A step at Brisk reads one small input through an early view, writes proj/step.tmp/out and
 renames that directory. A mount at Brisk then reads an old, unrelated file below proj/. That must not wait for the WAN.
 Control: the step does not rename. With `file` it renames only a file."""

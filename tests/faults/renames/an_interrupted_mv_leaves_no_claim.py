@@ -1,3 +1,4 @@
+# timed
 """`plait mv` of a large directory gets Ctrl-C while it reads. An `fsync` below that directory must not wait for it."""
 
 import os

@@ -1,3 +1,4 @@
+# timed
 """A site of three loses power, and one node stays away. The other two are a majority, and another site is in reach. Ten seconds later a
 session renames its own folders and files, which nobody else has open. Each must take under a second. In the control all three return."""
 

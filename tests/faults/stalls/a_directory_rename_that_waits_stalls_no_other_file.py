@@ -1,3 +1,4 @@
+# timed
 """After a power cut two of three nodes come back. While the rename of a directory waits for the third, other programs in the
 mount must be able to read and write, each within 5 s. The rename finishes once the third is back. With `control` it comes back at once."""
 

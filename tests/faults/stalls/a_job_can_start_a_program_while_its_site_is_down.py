@@ -1,3 +1,4 @@
+# timed
 """A job has unsaved bytes in an open file of a mount while its site is down, and starts a program. That closes the descriptor which
 it has inherited, and must not wait for the site. The job's own `close` still does."""
 

@@ -1,4 +1,5 @@
 # heavy
+# timed
 """Two sites write steadily, 4 KiB at a time. One node of the third site crashes three times a second for 10
 s, and is started again at once. Its two neighbours are sound, so the site must show each remote write
 within 5 s. Each node has its turn, since which lanes it keeps is chance. In the control the node stays dead

@@ -1,3 +1,4 @@
+# timed
 """Seven of a site's 15 nodes fall silent, as in a split, and the other eight go on. 200 new sessions on the majority's side each
 put a file. None may fail, or take over 5 s. With `control`, the seven are killed, so that their ports refuse."""
 

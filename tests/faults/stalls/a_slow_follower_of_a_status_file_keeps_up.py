@@ -1,3 +1,4 @@
+# timed
 """A job rewrites a status file 20 times a second, by a put of its heading and an append. A follower takes 0.2 s for each item,
 so it is never unread for the window. It must stay within seconds of the file, and not fail. In the control one put writes all."""
 

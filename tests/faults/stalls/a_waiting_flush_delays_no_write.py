@@ -1,3 +1,4 @@
+# timed
 """Arden is cut off, and one of its three nodes is paused. A session at a sound node writes in one thread, while another thread
 waits in `flush`. No write may wait for a second. With `control`, nobody flushes."""
 

@@ -1,5 +1,6 @@
 # xfail sometimes
 # needs root
+# timed
 """Each of two sites writes about 5 MB a second. For 20 s, the link of one of Arden's three machines carries about 0.8 MB a second
 of large packets, while small ones pass. Its two neighbours are sound, so each write must show at the other site within 5 s.
 It tries up to four new clusters. With `control` that machine's link is dead instead. Needs root."""

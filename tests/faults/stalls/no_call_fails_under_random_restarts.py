@@ -1,3 +1,4 @@
+# timed
 """Jobs in two mounts create, write, rename and remove their own files and directories. Meanwhile one node, two or all three are
 killed and started again, and a single one sometimes gets an older disk. A call may wait, but none may fail or give a wrong answer.
 Arguments: a seed and the number of restarts."""

@@ -1,3 +1,4 @@
+# timed
 """All but two of a site's 16 nodes fall silent, as in a split. A session that is open at each of the two must get a put
 acknowledged within the default time-out. It tries three pairs. With `control`, the site has three nodes."""
 

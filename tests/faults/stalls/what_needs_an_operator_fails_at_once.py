@@ -1,3 +1,4 @@
+# timed
 """A site of three loses power, and one node stays away. Renames and a mount's files work at their usual speed from the start.
 After 10 s, what needs that node fails at once and names the command, and so does `plait health`. That command ends it."""
 
