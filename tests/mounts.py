@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import BINARY, PATIENCE, eventually
+from known import PROMISE
 
 
 @contextlib.contextmanager
@@ -96,4 +97,6 @@ def rename_a_linked_name_twice(tops):
             (one / "b").touch()
             os.link(one / "b", one / "c")
             assert (two / "c").samefile(two / "b")
-            assert sum(pool.map(rename, folders, [0, number % 25 / 3000])) == 1
+            successes = sum(pool.map(rename, folders, [0, number % 25 / 3000]))
+            assert successes > 0
+            assert successes == 1, PROMISE

@@ -4,6 +4,7 @@ import subprocess
 import sys
 
 import pytest
+from known import KNOWN_ISSUE, PROMISE
 
 PROGRAM = """
 import asyncio, atexit, contextlib, pickle, plait, sys
@@ -35,11 +36,13 @@ def end_with(cluster, container, arden):
         'sys.exit("bad input")',
         "try: sys.exit(1)\nfinally: print()",
         "asyncio.run(fail())",
-        pytest.param("raise SystemExit(1)", marks=pytest.mark.xfail(strict=True, reason="a known issue")),
+        pytest.param("raise SystemExit(1)", marks=KNOWN_ISSUE),
     ],
 )
 def test_a_close_at_exit_after_sys_exit_1_saves_nothing(end_with, ending):
-    assert end_with(ending) == (1, b"old", [b"new"])
+    status, *left = end_with(ending)
+    assert status == 1
+    assert left == [b"old", [b"new"]], PROMISE
 
 
 @pytest.mark.parametrize(

@@ -11,9 +11,8 @@ import fsspec
 import pytest
 from fsspec.callbacks import Callback
 from harness import noise
+from known import KNOWN_ISSUE, PROMISE
 from pyarrow.fs import FSSpecHandler, PyFileSystem, SubTreeFileSystem, copy_files
-
-known_issue = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 
 
 @pytest.fixture
@@ -77,7 +76,7 @@ def kill(*_):
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-@pytest.mark.parametrize("fault", [interrupt, pytest.param(kill, marks=known_issue)])
+@pytest.mark.parametrize("fault", [interrupt, pytest.param(kill, marks=KNOWN_ISSUE)])
 def test_a_download_into_a_linked_file_is_never_cut_short(fs, container, tmp_path, fault):
     fs.pipe(name := f"{container}/f", b"new bytes")
     (old := tmp_path / "old").write_bytes(b"the only copy")
@@ -97,7 +96,8 @@ def test_a_download_into_a_linked_file_is_never_cut_short(fs, container, tmp_pat
     child = multiprocessing.get_context("fork").Process(target=download)
     child.start()
     child.join()
-    assert child.exitcode and old.read_bytes() in (b"the only copy", b"new bytes")
+    assert child.exitcode
+    assert old.read_bytes() in (b"the only copy", b"new bytes"), PROMISE
 
 
 def test_a_download_reaches_a_file_that_is_open(fs, container, tmp_path):

@@ -14,13 +14,11 @@ import pyarrow as pa
 import pytest
 from conftest import running
 from harness import PATIENCE, eventually, noise, paths
+from known import KNOWN_ISSUE, PROMISE
 from mounts import mounted, opened
 
 MIB = 1 << 20
-# Only an assertion with this message is expected to fail, so a broken set-up fails its test.
-PROMISE = "the promise is broken"
-BROKEN = pytest.RaisesExc(AssertionError, match=PROMISE)
-pytestmark = pytest.mark.xfail(raises=BROKEN, strict=True, reason="a known issue")
+pytestmark = KNOWN_ISSUE
 
 
 @pytest.fixture(scope="module")
@@ -144,7 +142,6 @@ def test_a_change_reaches_all_names_of_a_hard_link_or_is_refused(mount, arden):
     assert arden.get("a") == arden.get("b"), PROMISE
 
 
-@pytest.mark.xfail(raises=BROKEN, strict=False, reason="a known issue, in a race")
 def test_an_untraced_append_by_writev_with_o_sync_stays_whole(blind_mount, mount):
     def append(top, letter):
         with opened(top / "log", os.O_WRONLY | os.O_APPEND | os.O_SYNC) as log:
@@ -154,5 +151,6 @@ def test_an_untraced_append_by_writev_with_o_sync_stays_whole(blind_mount, mount
     (blind_mount / "log").touch()
     other = mount()
     with ThreadPoolExecutor() as pool:
-        list(pool.map(append, (blind_mount, other), (b"a", b"b")))
-    assert set((other / "log").read_bytes().split()) == {b"a" * 1023, b"b" * 1023}, PROMISE
+        for _ in range(50):
+            list(pool.map(append, (blind_mount, other), (b"a", b"b")))
+            assert set((other / "log").read_bytes().split()) == {b"a" * 1023, b"b" * 1023}, PROMISE

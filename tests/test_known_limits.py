@@ -12,12 +12,11 @@ import time
 import plait
 import pytest
 from harness import PATIENCE, eventually, noise
+from known import IN_A_RACE, PROMISE
 from mounts import mounted, opened
-from test_known_issues import BROKEN, MIB, PROMISE, catch_up, own_cluster, partitioned, pytestmark  # noqa: F401
+from test_known_issues import MIB, catch_up, own_cluster, partitioned, pytestmark  # noqa: F401
 
 # ruff: noqa: F811
-
-IN_A_RACE = pytest.mark.xfail(raises=BROKEN, strict=False, reason="a known issue, in a race")
 
 
 @contextlib.contextmanager

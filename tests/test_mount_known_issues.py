@@ -1,16 +1,15 @@
 """Open bugs that come from what the kernel does not tell a mount."""
 
+import contextlib
 import fcntl
 import mmap
 import os
 
-import pytest
 from harness import eventually
+from known import IN_A_RACE, KNOWN_ISSUE, PROMISE
 from mounts import opened, rename_a_linked_name_twice
 
-pytestmark = pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception), strict=True, reason="a known issue"
-)
+pytestmark = KNOWN_ISSUE
 RWF_NOAPPEND = 0x20
 
 
@@ -19,8 +18,9 @@ def test_a_lock_on_a_directory_excludes_another_mount(mount):
     (one / "d").mkdir()
     with opened(one / "d", os.O_RDONLY) as first, opened(two / "d", os.O_RDONLY) as second:
         fcntl.flock(first, fcntl.LOCK_EX)
-        with pytest.raises(BlockingIOError):
+        with contextlib.suppress(BlockingIOError):
             fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            raise AssertionError(PROMISE)
 
 
 def test_an_untraced_rwf_noappend_keeps_its_offset_beside_another_writer(blind_mount, mount):
@@ -30,7 +30,7 @@ def test_an_untraced_rwf_noappend_keeps_its_offset_beside_another_writer(blind_m
         with (other / "f").open("ab") as more:
             more.write(b"4567")
         os.pwritev(file, [b"XX"], 4, RWF_NOAPPEND)
-    assert (other / "f").read_bytes() == b"0123XX67"
+    assert (other / "f").read_bytes() == b"0123XX67", PROMISE
 
 
 def test_a_mapped_marker_follows_mapped_data(mount, arden):
@@ -46,9 +46,9 @@ def test_a_mapped_marker_follows_mapped_data(mount, arden):
         data[:] = marker[:] = b"1"
         marker.flush()
         eventually(lambda: arden.get_many(["marker"]) == [b"1"])
-        assert arden.get("data") == b"1"
+        assert arden.get("data") == b"1", PROMISE
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known issue, in a race")
+@IN_A_RACE
 def test_one_of_two_untraced_renames_of_a_linked_name_succeeds(blind_mount, mount):
     rename_a_linked_name_twice([mount(), blind_mount])

@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import eventually, noise
+from known import IN_A_RACE, KNOWN_ISSUE, PROMISE
 from mounts import mounted, opened
 
 
@@ -159,7 +160,7 @@ def test_a_write_that_may_be_an_append_is_turned_back_from_bytes_that_the_kernel
     eventually(lambda: arden.get("log") == expected)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+@KNOWN_ISSUE
 def test_an_append_that_the_mount_cannot_see_keeps_what_the_site_does_not_show_yet(new_cluster, tmp_path):
     cluster = new_cluster("--sites", "arden,brisk")
     with cluster.connect("brisk", "c") as far:
@@ -172,7 +173,7 @@ def test_an_append_that_the_mount_cannot_see_keeps_what_the_site_does_not_show_y
                 write_unseen(log, b"arden ", 0, os.RWF_APPEND)
             cluster.dev("heal")
             far.wait_for(os.getxattr(top, "user.plait.token").decode())
-        assert sorted(far.get("log").split()) == [b"arden", b"brisk", b"start"]
+        assert sorted(far.get("log").split()) == [b"arden", b"brisk", b"start"], PROMISE
 
 
 def test_a_write_that_may_be_an_append_fills_the_hole_before_another_writers_share(mount, arden):
@@ -279,9 +280,6 @@ def test_pages_never_go_behind_another_file_or_another_page(resting, arden, evic
         eventually(has_ended)
 
 
-IN_A_RACE = pytest.mark.xfail(raises=AssertionError, reason="a known issue, in a race")
-
-
 @pytest.mark.parametrize(
     "is_own, take",
     [(True, plainly_read), (False, plainly_read), pytest.param(True, sent, marks=IN_A_RACE), (False, sent)],
@@ -305,6 +303,7 @@ def test_the_pages_of_a_file_that_grows_show_no_zeros(resting, arden, is_own, ta
         while writer.is_alive():
             has_ended()
         eventually(has_ended)
+        assert 0 not in lines, PROMISE
         assert lines == b"line\n" * 1000
 
 
