@@ -4,16 +4,16 @@ A case exits with 0 if the promise holds, 1 if it is broken and 2 if the experim
 its top say how to run it:
 
     # xfail                  the bug is open, and shows in every run
-    # xfail sometimes        the bug is open, and the case may miss it
-    # may miss               the bug is fixed, and the case may miss its trigger
+    # xfail soon             the bug is open and takes a race, so the case runs again until it shows
+    # xfail sometimes        the bug is open and too rare for that, so the case may pass
     # also: ARGUMENTS        one more run, with arguments; a mark may follow, after a semicolon
     # heavy                  it takes minutes of processor time, so few such run at once
     # timed                  it gives a call a few seconds or less, so it runs after the other tests
     # disk                   it needs a real disk, as do all in store/; the others may run in memory
     # needs root
 
-A mark never excuses an experiment that did not run. A case that may miss its bug exits with 3 if it has
-missed its trigger. A file whose name begins with `_` is shared by a folder.
+A mark never excuses an experiment that did not run. A case that has missed its trigger exits with 3, and runs
+again. A file whose name begins with `_` is shared by a folder.
 `./test.sh quick` leaves out the cases in tests/faults/slow.txt.
 """
 
@@ -27,6 +27,8 @@ import pytest
 
 FOLDER = Path(__file__).parent / "faults"
 SECONDS = 300
+MOST_RUNS = 12
+BROKEN, MISSED = 1, 3
 SLOW = set((FOLDER / "slow.txt").read_text().split())
 
 
@@ -36,8 +38,8 @@ class BrokenPromiseError(Exception):
 
 MARKS = {
     "xfail": pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="a known issue"),
+    "xfail soon": pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="a known issue, soon"),
     "xfail sometimes": pytest.mark.xfail(raises=BrokenPromiseError, reason="a known issue, in a race"),
-    "may miss": pytest.mark.may_miss,
     "heavy": pytest.mark.heavy,
     "timed": pytest.mark.timed,
     "disk": pytest.mark.disk,
@@ -61,11 +63,10 @@ def runs(case):
 RUNS = [it for case in sorted(FOLDER.glob("*/[!_]*.py")) for it in runs(case)]
 
 
-@pytest.mark.case
-@pytest.mark.parametrize("case, arguments", RUNS)
-def test_case(case, arguments, tmp_path, request):
+def run_once(case, arguments, folder):
+    """The exit code and the lines of output."""
     # A file and not a pipe, which a process that the case leaves behind would keep open.
-    with (tmp_path / "output").open("w+", errors="replace") as output:
+    with (folder / "output").open("w+", errors="replace") as output:
         process = subprocess.Popen(
             [sys.executable, case, *arguments],
             env={**os.environ, "PYTHONPATH": str(FOLDER)},
@@ -84,10 +85,18 @@ def test_case(case, arguments, tmp_path, request):
         output.seek(0)
         said = output.read()
     print(said)
-    if code == 1 and (verdicts := [line for line in said.splitlines() if line.startswith("expected ")]):
+    return code, said.splitlines()
+
+
+@pytest.mark.case
+@pytest.mark.timeout(0)  # Each run has a limit of its own.
+@pytest.mark.parametrize("case, arguments", RUNS)
+def test_case(case, arguments, tmp_path, request):
+    is_awaited = MARKS["xfail soon"].mark in request.node.own_markers
+    for _ in range(MOST_RUNS):
+        code, said = run_once(case, arguments, tmp_path)
+        if code != MISSED and not (code == 0 and is_awaited):
+            break
+    if code == BROKEN and (verdicts := [line for line in said if line.startswith("expected ")]):
         raise BrokenPromiseError(verdicts[-1])
-    if code == 3 and any(
-        MARKS[it].mark in request.node.own_markers for it in ("xfail sometimes", "may miss")
-    ):
-        pytest.skip("the case missed its trigger")
-    assert code == 0, f"the experiment did not run: {said.splitlines()[-1:]}"
+    assert code == 0, f"the experiment did not run: {said[-1:]}"

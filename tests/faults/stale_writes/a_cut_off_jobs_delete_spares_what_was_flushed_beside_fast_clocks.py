@@ -1,4 +1,3 @@
-# may miss
 """Brisk's clocks are 8 s ahead. A job at Arden loses its network just as it deletes a log, and is killed. Another job appends to the log
 through an open file, and flushes. That line must not be void when the network is back after 8 s, and TCP delivers the delete.
 With `control`, the clocks are right."""

@@ -1,4 +1,3 @@
-# may miss
 """The cutter hears the other nodes, and cannot send to them. A job sends it the delete of a log, and is killed. Another job
 appends to the log through an open file, and flushes. That line must not be void when the link is back. With `control`, another node
 has that fault."""

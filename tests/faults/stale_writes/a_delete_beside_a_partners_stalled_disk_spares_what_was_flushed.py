@@ -1,4 +1,3 @@
-# may miss
 """At one of Arden's two nodes the syncs stall, for less time than makes a node stand still. A job at the other sends the delete of a log,
 gets no acknowledgement, and is killed. Three seconds later a job at Brisk appends to the log through an open file, and flushes. That line
 must not be void when the disk answers. With `control`, no delete is sent."""

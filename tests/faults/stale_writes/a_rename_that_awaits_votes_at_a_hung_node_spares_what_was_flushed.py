@@ -1,4 +1,3 @@
-# may miss
 """A job renames a file onto a log, and its machine is lost. The rename reaches its node 0.15 s after its claim, so the node asks the
 voters again, and it hangs before their votes come. Another job appends to the log through an open file, and flushes. That line must not
 be void when the node goes on. With `control`, the node hangs just before the rename reaches it."""
