@@ -5,14 +5,14 @@ and the drafts are deleted and freed. Then one node is refilled from the newer b
 on sound disks. The reports and a file in another container must stay readable.
 
 By default Arden is the only site. With `two-sites`, Brisk deletes the drafts while Arden can only receive, so
-the newer backup has that delete. It does not always get through. With `control`, the node gets an empty disk."""
+the newer backup has that delete. With `control`, the node gets an empty disk."""
 
 import os
 import shutil
 import sys
 import time
 
-from rig import CLUSTER, A, at, attempt, check, dev, kill, leave, run, start, up, verdict
+from rig import CLUSTER, A, at, attempt, check, dev, kill, leave, run, start, threads, up, verdict
 
 COUNT, TWO = 12, "two-sites" in sys.argv
 
@@ -45,18 +45,24 @@ dev("up")
 at().exists("reports/0")
 
 if TWO:
+    # Brisk sends for under a second without an answer, and only on a stream that it has begun.
+    jobs, user = [at() for _ in range(COUNT)], at("brisk")
+    for k, session in enumerate([*jobs, user]):
+        session.create(f"notes/{k}", b"")
+    at().wait_for(user.token(), 90)
     dev("partition", "arden", "brisk", "--one-way")
-for k in range(COUNT):
-    with at() as job:
-        job.rename(f"drafts/{k}", f"reports/{k}")
-if TWO:
-    with at("brisk") as user:
-        user.delete("drafts", recursive=True)
-        try:
-            at().wait_for(user.token(), timeout=10)
-        except TimeoutError:
-            leave(3, "the delete did not get through")
+    threads(lambda k: jobs[k].rename(f"drafts/{k}", f"reports/{k}"), COUNT)
+    user.delete_many(f"drafts/{k}" for k in range(COUNT))
+    try:
+        at().wait_for(user.token(), timeout=10)
+    except TimeoutError:
+        leave(3, "the delete did not get through")
+    for session in *jobs, user:
+        session.close()
 else:
+    for k in range(COUNT):
+        with at() as job:
+            job.rename(f"drafts/{k}", f"reports/{k}")
     time.sleep(6)
 kill(*A)
 save("newer")
