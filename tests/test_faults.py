@@ -27,7 +27,7 @@ import pytest
 
 FOLDER = Path(__file__).parent / "faults"
 SECONDS = 300
-MOST_RUNS = 12
+MOST_RUNS = 20
 BROKEN, MISSED = 1, 3
 SLOW = set((FOLDER / "slow.txt").read_text().split())
 
