@@ -1,5 +1,5 @@
 # xfail
-# also: two-sites; xfail sometimes
+# also: two-sites; xfail soon
 """Jobs at Arden rename drafts over reports, and a backup is taken. Arden is restored from an earlier backup,
 and the drafts are deleted and freed. Then one node is refilled from the newer backup, while the other two run
 on sound disks. The reports and a file in another container must stay readable.

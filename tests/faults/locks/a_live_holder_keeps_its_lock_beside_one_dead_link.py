@@ -1,4 +1,4 @@
-# xfail sometimes
+# xfail soon
 """One of a site's three nodes can no longer send to the cutter. Jobs in mounts at that node then each lock a file of their own, and
 write it. All nodes run and nobody else wants the locks, so no job may lose its lock. `control` leaves the link up."""
 

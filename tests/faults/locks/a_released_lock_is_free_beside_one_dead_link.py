@@ -1,4 +1,4 @@
-# xfail sometimes
+# xfail soon
 """The link between two of a site's three nodes fails while a job writes under a lock. The job ends well, and unlocks.
 Another mount must then get the lock. `control` leaves the link up."""
 

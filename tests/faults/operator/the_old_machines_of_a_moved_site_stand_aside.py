@@ -1,4 +1,4 @@
-# also: unheard; xfail sometimes
+# also: unheard; xfail soon
 """All nodes of a site with one gateway are moved, and their old machines start again. Only another site can tell those, and only
 the gateway reaches it. Each must say that it has been moved, and then take no write. The new machines must carry on.
 With `unheard` the other site is down by then, so nobody tells them."""

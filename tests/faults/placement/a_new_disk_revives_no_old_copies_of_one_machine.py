@@ -1,4 +1,4 @@
-# xfail sometimes
+# xfail soon
 # also: upgrade
 """Brisk is taken away from a container, without `--force`, while one of its three nodes is down. That node returns, and keeps its
 old copies alone. Another node gets an empty disk, and Brisk is added to the container again. `plait lost` there must pass over those

@@ -1,4 +1,4 @@
-# also: pair; xfail sometimes
+# also: pair; xfail soon
 """Kim is revoked while Arden is down. Arden then starts with all its links sound, so it must refuse her "before it serves its
 first read". The site that knows of the revocation is a small one, and Arden the only ordinary one. With `pair`, the container
 is placed at Arden and Brisk, both were down, and Corvel knows. In the control no site is small and no container placed."""

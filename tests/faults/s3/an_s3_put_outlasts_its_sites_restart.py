@@ -1,4 +1,4 @@
-# xfail sometimes
+# xfail soon
 """Jobs keep putting a key of their own through S3, with no condition, while all the site's nodes are killed and started again.
 No put may fail for a lost lock, since nobody else has touched its key. With `control`, only one node restarts."""
 

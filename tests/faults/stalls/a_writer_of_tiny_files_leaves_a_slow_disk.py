@@ -1,4 +1,4 @@
-# xfail sometimes
+# xfail soon
 # timed
 """Twelve jobs have sessions at a site of three nodes. One node then takes 0.5 s longer for every sync, and each job puts one tiny file
 after another. The other two nodes can acknowledge those, so all jobs must soon be quick. In the control the files have 4 KiB."""

@@ -1,4 +1,4 @@
-# xfail sometimes
+# xfail soon
 """Each site has two gateways. One of Arden's can no longer send to Brisk, and still answers within its site.
 The other gateway is sound, so flushes must go on within 10 s. In the control that node is no gateway."""
 
