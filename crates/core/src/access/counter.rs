@@ -3,12 +3,12 @@
 //! The nodes ask their cutter, so that a site runs one count of a container at a time. The cutter also counts
 //! unasked now and then, and tells every node, since one that has lost its majority can get no count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::access::{Quota, Usage};
-use plait_model::query::{Answer, Ask, Found, Query};
+use plait_model::query::{Answer, Ask, Found, Query, SharedBytes};
 use plait_model::{Container, Cut, LaneCut, NodeId, Path, ShardId};
 use plait_protocol::wire::access::{Count, Notice};
 use plait_protocol::wire::peer::{CutRef, Message, RequestId, Scope, Unanswered};
@@ -48,6 +48,8 @@ struct Walk {
     is_unsure: bool,
     shards: u16,
     usage: Usage,
+    /// The hard links whose bytes `usage` has.
+    linked: BTreeSet<SharedBytes>,
     unsaved: Usage,
     parts: BTreeMap<RequestId, Part>,
     askers: BTreeMap<NodeId, u64>,
@@ -153,9 +155,9 @@ impl Tally {
         let published = cx.cuts().published.as_ref().filter(|_| !is_unsure);
         let cut = published.map_or_else(|| all_acknowledged(cx), |(_, cut)| cut.clone());
         let (shards, askers) = (cx.directory().layout(cx.site().shards), std::mem::take(&mut self.askers));
-        let (usage, unsaved, parts) = Default::default();
+        let (usage, linked, unsaved, parts) = Default::default();
         let walk =
-            self.walk.insert(Walk { began: cx.now(), cut, is_unsure, shards, usage, unsaved, parts, askers });
+            self.walk.insert(Walk { began: cx.now(), cut, is_unsure, shards, usage, linked, unsaved, parts, askers });
         ShardId::all(shards).for_each(|shard| walk.add_part(cx, container, shard, None));
     }
 }
@@ -185,7 +187,7 @@ impl Counter {
     }
 
     pub fn answered(&mut self, cx: &mut Context, id: RequestId, answers: Result<Vec<Answer>, Unanswered>) {
-        let Some(Answer { found: Found::Usage { usage, unsaved, until }, .. }) =
+        let Some(Answer { found: Found::Usage { usage, linked, unsaved, until }, .. }) =
             answers.ok().and_then(|mut it| it.pop())
         else {
             return;
@@ -193,6 +195,8 @@ impl Counter {
         for (container, tally) in &mut self.tallies {
             let Some(walk) = &mut tally.walk else { continue };
             let Some(part) = walk.parts.remove(&id) else { continue };
+            let new = linked.iter().filter(|&&bytes| walk.linked.insert(bytes));
+            let usage = new.fold(usage, |sum, it| sum + Usage { bytes: it.size, files: 0 });
             (walk.usage, walk.unsaved) = (walk.usage + usage, walk.unsaved + unsaved);
             if until.is_some() {
                 walk.add_part(cx, container, part.shard, until.clone());

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use plait_model::access::{Bearer, Counts, Quota, Usage};
 use plait_model::disk::Job;
+use plait_model::ties::Ties;
 use plait_model::{Change, Container, NodeId, Piece, Position, limits};
 use plait_protocol::wire::access::{Count, Notice};
-use plait_protocol::wire::client::{Op, Seq};
+use plait_protocol::wire::client::{Edit, Op, Seq};
 use plait_protocol::{Error, Now, ms};
 
 use super::counter::has_no_views;
@@ -39,16 +40,27 @@ struct Charge {
     may_create: bool,
 }
 
+fn is_link(change: &Change) -> bool {
+    matches!(change, Change::Put { attrs, .. } | Change::PutInParts { attrs, .. }
+        if Ties::of(&attrs.meta).is_some_and(|ties| !ties.names().is_empty()))
+}
+
 fn charge_of(op: &Op) -> Charge {
-    let carried = op.payload.as_ref().map_or(0, |payload| payload.decoded_len()) * op.edits.len().max(1);
+    // A write to a hard link is the same change through an open file under each name.
+    let same_amendment = |pair: &[Edit]| match (&pair[0].change, &pair[1].change) {
+        (Change::ToFile { amendment: one, .. }, Change::ToFile { amendment: other, .. }) => one == other,
+        _ => false,
+    };
+    let edits = &op.edits[..op.edits.len().min(if op.edits.windows(2).all(same_amendment) { 1 } else { usize::MAX })];
+    let carried = op.payload.as_ref().map_or(0, |payload| payload.decoded_len()) * edits.len().max(1);
     let mut charge = Charge { usage: Usage { bytes: carried as u64, files: 0 }, may_create: false };
     // A rename only moves what it names. A copy's put has the whole size of its later parts.
     let moves = op.edits.iter().any(|edit| edit.change.moved().is_some());
     if op.payload.is_none() && (moves || op.part > 0 || op.only_keeps_dir()) {
         return charge;
     }
-    for change in op.edits.iter().map(|edit| &edit.change) {
-        let bytes = Piece::total_size(change.pieces());
+    for change in edits.iter().map(|edit| &edit.change) {
+        let bytes = if op.payload.is_none() && is_link(change) { 0 } else { Piece::total_size(change.pieces()) };
         let is_new = change.is_put()
             || matches!(change, Change::EnsureDir { .. } | Change::SetDir { .. } | Change::Unsaved(_));
         charge.usage = charge.usage + Usage { bytes, files: is_new.into() };

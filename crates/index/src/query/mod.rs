@@ -13,12 +13,12 @@ mod lost;
 mod page;
 mod search;
 mod size;
+mod usage;
 mod voids;
 
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use plait_model::access::Usage;
 use plait_model::activity::Folder;
 use plait_model::cut::keep_highest;
 use plait_model::query::{Answer, Ask, Detail, Entries, Found, Query};
@@ -79,12 +79,7 @@ pub fn answer(
             Query::Usage { after } => {
                 let (root, mut unused) = (Path::default(), Vec::new());
                 let pager = Pager::new(container, &root, after.as_ref(), u32::MAX, &paging, &mut unused);
-                let page = list::recursive(now, pager, Detail::Stat)?;
-                let each = page.items.iter().map(|file| Usage { bytes: file.stat.size, files: 1 });
-                let usage = each.fold(Usage::default(), |sum, one| sum + one);
-                let unsaved =
-                    if after.is_none() { lost::unsaved_usage(now, container)? } else { Usage::default() };
-                Found::Usage { usage, unsaved, until: page.until }
+                usage::page(now, container, after.as_ref(), pager)?
             }
             Query::EntryTimes(dirs) => {
                 let entries = |dir: &Path| {
