@@ -7,6 +7,7 @@
 //! That claim goes by the file's identity, so all names have the same. Its holder waits for no other.
 
 mod departures;
+mod recount;
 mod removals;
 
 use std::cmp::Reverse;
@@ -22,6 +23,7 @@ use plait_protocol::session::Draft;
 use plait_protocol::wire::client::Edit;
 use plait_protocol::wire::locks::Span;
 
+pub use self::recount::ManyNames;
 use crate::locks::Wants;
 use crate::port::unexpected;
 use crate::{Claim, Pending, Reader, Result, Session};
@@ -93,7 +95,7 @@ impl Reader {
         let names = self.hard_links(path, ties.names()).await?;
         if !are_all_names(&names, 0) {
             return Err(Error::Invalid(format!(
-                "{path:?} has had too many hard links to be changed in place"
+                "{path:?} has too many hard links to be changed in place"
             )));
         }
         Ok(names.into_iter().skip(1).collect())
@@ -138,6 +140,14 @@ impl Session {
         Ok(Some(names.fold(claim, |claim, name| claim.for_writes_to(self, name))))
     }
 
+    /// The names of a linked `file`, with all links and removals that the site's mounts have finished.
+    pub async fn current_hard_links(&self, file: &Stat, likely: &[Path]) -> Result<Vec<Stat>> {
+        let look = async || self.latest().hard_links(&file.path, likely).await;
+        let Some(links) = name_of_links(file)? else { return look().await };
+        let (is_behind, names) = futures::try_join!(self.await_closed(&links), look())?;
+        if is_behind { look().await } else { Ok(names) }
+    }
+
     /// Like [`Self::claim_links`], for all files at once.
     pub(crate) async fn claim_all_links(&self) -> Result<Claim> {
         let all = Path::file(LINKS)?;
@@ -174,6 +184,7 @@ impl Session {
 
     /// Changes what is at the path of `file`, which the caller has claimed, and that file under its other names.
     pub(crate) async fn change_all_names(&self, file: &Stat, change: Change) -> Result<()> {
+        self.recount_links(file, &mut ManyNames::default()).await?;
         let links = self.claim_links(file).await?;
         let changing = async {
             let mut edits = vec![Edit { path: file.path.clone(), change: change.clone() }];

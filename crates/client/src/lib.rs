@@ -56,7 +56,7 @@ pub use bytes::Bytes;
 pub use cache_watch::{CacheWatch, Difference};
 pub use direct::Direct;
 pub use follow::{Follow, Followed};
-pub use hard_links::{are_all_names, are_level};
+pub use hard_links::{ManyNames, are_all_names, are_level};
 pub use history::{Changed, Conflict, Moment};
 pub use locks::{Claim, Hold, Marks};
 pub use lost::{LostCopy, LostWrite, LostWrites, MissingBytes};

@@ -156,8 +156,17 @@ impl Tally {
         let cut = published.map_or_else(|| all_acknowledged(cx), |(_, cut)| cut.clone());
         let (shards, askers) = (cx.directory().layout(cx.site().shards), std::mem::take(&mut self.askers));
         let (usage, linked, unsaved, parts) = Default::default();
-        let walk =
-            self.walk.insert(Walk { began: cx.now(), cut, is_unsure, shards, usage, linked, unsaved, parts, askers });
+        let walk = self.walk.insert(Walk {
+            began: cx.now(),
+            cut,
+            is_unsure,
+            shards,
+            usage,
+            linked,
+            unsaved,
+            parts,
+            askers,
+        });
         ShardId::all(shards).for_each(|shard| walk.add_part(cx, container, shard, None));
     }
 }

@@ -51,7 +51,8 @@ fn charge_of(op: &Op) -> Charge {
         (Change::ToFile { amendment: one, .. }, Change::ToFile { amendment: other, .. }) => one == other,
         _ => false,
     };
-    let edits = &op.edits[..op.edits.len().min(if op.edits.windows(2).all(same_amendment) { 1 } else { usize::MAX })];
+    let edits =
+        &op.edits[..op.edits.len().min(if op.edits.windows(2).all(same_amendment) { 1 } else { usize::MAX })];
     let carried = op.payload.as_ref().map_or(0, |payload| payload.decoded_len()) * edits.len().max(1);
     let mut charge = Charge { usage: Usage { bytes: carried as u64, files: 0 }, may_create: false };
     // A rename only moves what it names. A copy's put has the whole size of its later parts.
@@ -60,7 +61,8 @@ fn charge_of(op: &Op) -> Charge {
         return charge;
     }
     for change in edits.iter().map(|edit| &edit.change) {
-        let bytes = if op.payload.is_none() && is_link(change) { 0 } else { Piece::total_size(change.pieces()) };
+        let bytes =
+            if op.payload.is_none() && is_link(change) { 0 } else { Piece::total_size(change.pieces()) };
         let is_new = change.is_put()
             || matches!(change, Change::EnsureDir { .. } | Change::SetDir { .. } | Change::Unsaved(_));
         charge.usage = charge.usage + Usage { bytes, files: is_new.into() };

@@ -35,7 +35,8 @@ pub fn page(now: Reader, container: &str, after: Option<&Path>, pager: Pager<Fil
 fn shared_bytes(now: Reader, container: &str, file: &Stat, pieces: &mut usize) -> Result<SharedBytes> {
     let (name, mut hash, mut offset) = (key::name(container, file.path.as_bytes()), Xxh3::new(), 0);
     while offset < file.size {
-        let (cursor, detail) = (&mut Cursor::name(now.table, &name)?, Detail::MoreLayout { offset, after: None });
+        let (cursor, detail) =
+            (&mut Cursor::name(now.table, &name)?, Detail::MoreLayout { offset, after: None });
         let Some(more) = now.file(&name, cursor, detail, &mut Vec::new())?.filter(|it| !it.pieces.is_empty())
         else {
             break;

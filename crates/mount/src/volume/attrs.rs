@@ -81,6 +81,7 @@ impl Volume {
     pub async fn attributes(&self, ino: u64) -> Result<Node> {
         let mut node = self.getattr(ino).await?;
         self.state.lock().inodes.get(ino)?.open.kernel_size = node.stat.size;
+        node.links = self.count_links(&node).await?;
         if node.stat.is_dir() && node.links > 0 {
             let _pin = self.pin(ino).await;
             self.catch_up_entries(&node.stat.path, self.learn_entry_times(std::slice::from_ref(&node.stat)))

@@ -151,6 +151,7 @@ impl Volume {
             aliases::refuse(&node.stat)?;
         }
         if access.contains(AccessFlags::W_OK) && !truncates {
+            self.recount_links(ino).await?;
             self.check_linked_names(ino, false, None).await?;
         }
         if truncates && node.links > 0 {

@@ -193,6 +193,7 @@ impl Volume {
 }
 
 fn of_snapshot(node: Option<&Node>) -> Keep {
-    let is_dir = node.is_some_and(|node| node.stat.is_dir());
-    Keep { name: FOR_EVER, attributes: if is_dir { Duration::ZERO } else { FOR_EVER } }
+    // A directory's mtime and a count of links each take another question.
+    let is_partial = node.is_some_and(|node| node.stat.is_dir() || !node.stat.ties.names().is_empty());
+    Keep { name: FOR_EVER, attributes: if is_partial { Duration::ZERO } else { FOR_EVER } }
 }

@@ -33,6 +33,7 @@ impl Volume {
         hold: Hold,
         empties: bool,
     ) -> Result<ChangeClaim> {
+        self.recount_links(ino).await?;
         while let Some(path) = self.path_of(ino)?.filter(|path| !path.is_root()) {
             if let creators @ Some(_) = self.borrow_claim(ino) {
                 self.look_to_change(ino, &path).await?;

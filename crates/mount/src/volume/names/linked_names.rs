@@ -7,11 +7,10 @@
 use fuser::Errno;
 use futures::future::try_join_all;
 use plait_client::{Claim, Error, Path, Stat, are_all_names, are_level};
-use plait_model::ties::Relisting;
 
 use crate::backlog::Seq;
 use crate::errors::{Result, ensure, errno, warn};
-use crate::inodes::{Inode, Inodes, is_still_linked};
+use crate::inodes::{Inodes, is_still_linked};
 use crate::volume::Volume;
 
 /// How often the names are looked at, while others' writes pass some by. The last of those writers catches them up.
@@ -36,11 +35,16 @@ impl Volume {
     ) -> Result<()> {
         let links = links.map_or(Links::Unclaimed, |_| Links::Claimed);
         self.gather_linked_names(ino, empties, links, |names| {
-            if are_all_names(names, self.state.lock().inodes.get(ino)?.unlinked) {
+            let inodes = &mut self.state.lock().inodes;
+            let unlinked = &mut inodes.get(ino)?.unlinked;
+            if names.iter().all(|name| name.ties.unlisted == 0) {
+                *unlinked = 0;
+            }
+            if are_all_names(names, *unlinked) {
                 return Ok(());
             }
             warn(format!(
-                "{:?} has had too many hard links to be changed; replace it with a copy",
+                "{:?} has too many hard links to be changed; replace it with a copy",
                 names[0].path
             ));
             Err(Errno::EMLINK)
@@ -129,31 +133,6 @@ impl Volume {
             ensure(links.release_unbroken().await == Err(Error::LockLost), failure)?;
             is_first = false;
         }
-    }
-
-    /// Follows the removal of a name. If the file had too many to list, and this mount has removed all but one, it tells that one.
-    pub(super) async fn clear_list(&self, ino: Option<u64>) {
-        let is_last = |inode: &mut Inode| inode.unlinked > 0 && inode.links() == 1;
-        let Some(ino) = ino.filter(|&ino| self.state.lock().inodes.get(ino).is_ok_and(is_last)) else {
-            return;
-        };
-        let clear = async {
-            let _pin = self.pin(ino).await;
-            let names = self.level_linked_names(ino, Links::Unclaimed).await?;
-            let unlinked = self.state.lock().inodes.get(ino)?.unlinked;
-            let [last @ Stat { path, .. }] = &names[..] else { return Ok(()) };
-            let Some(born) = last.lineage.born.filter(|_| are_all_names(&names, unlinked)) else {
-                return Ok(());
-            };
-            self.state.lock().inodes.get(ino)?.unlinked = 0;
-            let change =
-                Relisting { gone: last.ties.clone(), ..Relisting::default() }.to_change().to_file(born);
-            self.session.start_change(path, change).await.map_err(errno)?.await.map_err(errno)?;
-            self.state.lock().cache.doubt(path);
-            self.announce(path).await
-        };
-        // If it fails, changes of the file stay refused.
-        _ = clear.await;
     }
 
     /// Finds all the names of a linked file, and catches up those that lack writes. Nothing for any other file.

@@ -62,6 +62,7 @@ impl Volume {
         inode.dir.note_found();
         let is_at_rest = inode.open.handles() == 0
             && node.links == 1
+            && node.stat.ties.names().is_empty()
             && !node.stat.is_dir()
             && state.cache.written(&path) <= acknowledged;
         Ok((node, is_at_rest))

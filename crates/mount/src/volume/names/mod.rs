@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use plait_client::{Claim, Hold, Path};
+use plait_client::{Claim, Hold, ManyNames, Path};
 
 pub use self::changes::ChangeClaim;
 pub use self::closes::Closes;
@@ -45,6 +45,7 @@ pub struct Names {
     second_tries: Mutex<BTreeMap<Path, (Instant, Hold, Claim)>>,
     bursts: bursts::Bursts,
     sweeps: sweep::Sweeps,
+    many: tokio::sync::Mutex<ManyNames>,
 }
 
 impl Names {

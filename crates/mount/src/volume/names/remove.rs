@@ -47,12 +47,10 @@ impl Volume {
         }
         self.admit_removal(parent, &path).await?;
         let links = self.preserve(&path).await?;
-        let ino = self.state.lock().inodes.at(&path);
         self.remove(&dir, &path, Edit::Delete, claim, pin)?.await?;
         if let Some(links) = links {
             _ = links.release().await;
         }
-        self.clear_list(ino).await;
         self.free_lost_names().await;
         Ok(())
     }

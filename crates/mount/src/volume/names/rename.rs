@@ -217,6 +217,10 @@ impl Volume {
         };
         loop {
             if let Renamed::Done(key) = rename.commit(&mut each).await.map_err(rename_errno)? {
+                // By this the target's other names count one link less.
+                if let Some(links) = links {
+                    _ = links.release_acknowledged().await;
+                }
                 return Ok(key);
             }
             drop(links.take());
