@@ -35,7 +35,7 @@ def test_an_archive_from_a_new_mount_keeps_the_links(cluster, container, mount, 
     os.link(top / "a", top / "c")
     arden.wait_for(os.getxattr(top, "user.plait.token").decode())
     if is_snapshot:
-        arden.snapshot("kept")
+        arden.create_snapshot("kept")
     name = f"{container}@kept" if is_snapshot else container
     with mounted(cluster, "arden", name, tmp_path / "later") as later:
         assert (later / "c").stat().st_nlink == 3

@@ -94,9 +94,7 @@ impl Reader {
         }
         let names = self.hard_links(path, ties.names()).await?;
         if !are_all_names(&names, 0) {
-            return Err(Error::Invalid(format!(
-                "{path:?} has too many hard links to be changed in place"
-            )));
+            return Err(Error::Invalid(format!("{path:?} has too many hard links to be changed in place")));
         }
         Ok(names.into_iter().skip(1).collect())
     }
