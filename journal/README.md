@@ -47,6 +47,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Fetching ahead in the mount](mount-prefetch.md)
 - [Fewer events for each write, and why that did not halve its cost](cost-of-a-write.md)
 - [Fewer round trips for each change of name](trips.md)
+- [Fifteen known issues that are limits, and no bugs](limits.md)
 - [Finding files](finding.md)
 - [Findings that ended in 0.9.0](findings-that-ended.md)
 - [Finished lanes stay in what a cut means, and leave what is copied and sent](finished-lanes.md)

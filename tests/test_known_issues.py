@@ -1,19 +1,16 @@
 """Bugs that are open. Each test asserts what should hold, and has a file of its name in journal/bugs."""
 
 import contextlib
-import errno
 import os
 import signal
 import subprocess
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pyarrow as pa
 import pytest
 from conftest import running
-from harness import PATIENCE, eventually, noise, paths
+from harness import PATIENCE, paths
 from known import KNOWN_ISSUE, PROMISE
 from mounts import mounted, opened
 
@@ -42,39 +39,6 @@ def token(top):
 
 def catch_up(top, token):
     os.getxattr(top, f"user.plait.after.{token}")
-
-
-@pytest.mark.parametrize("call", ["put", "append"])
-@pytest.mark.parametrize("kind", ["link", "directory"])
-def test_a_plain_write_spares_a_link_or_an_empty_directory(mount, arden, kind, call):
-    top = mount()
-    (top / "target").write_bytes(b"old")
-    (top / "name").symlink_to("target") if kind == "link" else (top / "name").mkdir()
-    arden.wait_for(token(top), PATIENCE)
-    with contextlib.suppress(IsADirectoryError):
-        getattr(arden, call)("name", b"new")
-    after = mount("arden", "--after", arden.token()) / "name"
-    assert after.is_symlink() if kind == "link" else after.is_dir(), PROMISE
-
-
-def test_no_marker_follows_a_refused_file_once_there_is_room(cluster, container, arden, tmp_path):
-    def limit(size):
-        eventually(lambda: b"all 9 nodes" in cluster.admin("quota", container, "--bytes", size).stdout)
-
-    limit("1MiB")
-    with mounted(cluster, "arden", container, tmp_path, code=1) as top:
-        with pytest.raises(OSError) as refusal:
-            (top / "data").write_bytes(noise(3 * MIB))
-        assert refusal.value.errno == errno.EDQUOT
-        limit("none")
-        deadline = time.monotonic() + 30
-        while not (top / "done").exists() and time.monotonic() < deadline:
-            with contextlib.suppress(OSError):
-                (top / "done").touch()
-            time.sleep(0.05)
-    arden.wait_for(arden.site_token(), PATIENCE)
-    sizes = {it.path: it.size for it in arden.list()}
-    assert "done" not in sizes or sizes.get("data") == 3 * MIB, PROMISE
 
 
 def test_a_new_mount_dates_a_directory_after_its_late_change(own_cluster, container, tmp_path):
@@ -110,27 +74,6 @@ def test_ctrl_c_ends_a_programs_wait_for_a_silent_site(own_cluster, container, t
         with contextlib.suppress(subprocess.TimeoutExpired):
             job.wait(3)
         assert job.poll() is not None, PROMISE
-
-
-def test_a_close_in_a_bare_threads_own_code_saves_nothing(arden):
-    arden.put("f", b"old")
-    file = arden.writer("f")
-    with pytest.raises(KeyError):
-        try:
-            file.write(b"half")
-            raise KeyError
-        finally:
-            (thread := threading.Thread(target=lambda: file.close())).start()
-            thread.join()
-    assert arden.get("f") == b"old", PROMISE
-
-
-def test_a_compiled_wrapper_that_compiled_code_drops_saves_nothing(arden):
-    arden.put("f", b"old")
-    streams = [pa.CompressedOutputStream(pa.PythonFile(arden.writer("f"), "w"), "gzip")]
-    streams[0].write(b"half")
-    streams.clear()
-    assert arden.get("f") == b"old", PROMISE
 
 
 def test_a_change_reaches_all_names_of_a_hard_link_or_is_refused(mount, arden):

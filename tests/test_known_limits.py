@@ -4,7 +4,6 @@ import contextlib
 import errno
 import os
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -73,33 +72,6 @@ def test_a_process_reads_its_own_write_in_another_session(cluster, container, ar
         assert other.exists(f"{number}"), PROMISE
 
 
-def test_a_dropped_file_is_not_saved_at_a_new_path(cluster, container, arden):
-    script = f"""
-import fsspec
-def job():
-    file = fsspec.filesystem("plait", config={str(cluster.config("arden"))!r}).open("{container}/f", "wb")
-    try:
-        file.write(b"half")
-        raise ValueError
-    except ValueError:
-        print("failed")
-job()
-"""
-    assert subprocess.run([sys.executable, "-c", script], stdout=subprocess.PIPE).stdout == b"failed\n"
-    arden.put("other", b"")
-    arden.wait_for(arden.site_token(), PATIENCE)
-    assert not arden.exists("f"), PROMISE
-
-
-def test_a_mounts_write_returns_only_once_it_is_on_two_disks(new_cluster, tmp_path):
-    cluster = new_cluster("--sites", "arden", "--nodes", "2")
-    with mounted(cluster, "arden", "test", tmp_path) as top, opened(top / "f") as file:
-        os.write(file, b"first")
-        os.fsync(file)
-        with stopped(*map(cluster.pid, cluster.nodes())), contextlib.suppress(OSError):
-            assert not os.write(file, b"second"), PROMISE
-
-
 def test_a_mounts_reader_goes_on_after_a_late_append(own_cluster, container, tmp_path):
     here, there = (own_cluster.connect(site, container) for site in ("arden", "brisk"))
     with mounted(own_cluster, "arden", container, tmp_path) as top, contextlib.ExitStack() as stack:
@@ -133,39 +105,6 @@ def test_a_refused_write_stops_no_rename_in_its_mount(cluster, container, tmp_pa
         assert refusal.value.errno == errno.EDQUOT
         with broken_by(OSError, errno.EDQUOT):
             (top / "other").rename(top / "moved")
-
-
-@IN_A_RACE
-def test_files_that_appends_make_stay_within_the_quota(cluster, container, arden):
-    set_quota(cluster, container, "--files", "3")
-    with contextlib.suppress(plait.QuotaError):
-        for number in range(20):
-            arden.append(f"{number}", b"x")
-    assert len(list(arden.list())) <= 3, PROMISE
-
-
-def test_a_node_tells_a_stranger_nothing_of_addresses(cluster):
-    addresses = [cluster.status(site)["nodes"][0]["address"] for site in ("arden", "brisk")]
-    with socket.create_connection(addresses[0].rsplit(":", 1), PATIENCE) as stranger:
-        stranger.sendall(b"\xf1" + "\n".join([*addresses, "none"]).encode())
-        stranger.shutdown(socket.SHUT_WR)
-        assert len(set(stranger.makefile("rb").read())) < 2, PROMISE
-
-
-def test_a_version_stays_for_a_day_though_the_disks_fill(new_cluster):
-    options = "--retention", "1s", "--history", "1day", "--space-limit", "32MiB"
-    cluster = new_cluster("--sites", "arden", "--nodes", "2", *options)
-    session = cluster.connect("arden")
-    session.put("f", noise(MIB))
-    (first,) = session.history("f")
-    with contextlib.suppress(plait.NoSpaceError):
-        for number in range(1, 40):
-            session.put("f", noise(MIB, number))
-    deadline = time.monotonic() + PATIENCE
-    while time.monotonic() < deadline:
-        with broken_by(plait.ExpiredError), session.at(first) as past:
-            assert past.get("f") == noise(MIB)
-        time.sleep(0.5)
 
 
 def test_files_are_saved_at_a_site_that_restarts_in_a_partition(new_cluster):

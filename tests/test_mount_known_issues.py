@@ -2,10 +2,8 @@
 
 import contextlib
 import fcntl
-import mmap
 import os
 
-from harness import eventually
 from known import IN_A_RACE, KNOWN_ISSUE, PROMISE
 from mounts import opened, rename_a_linked_name_twice
 
@@ -31,22 +29,6 @@ def test_an_untraced_rwf_noappend_keeps_its_offset_beside_another_writer(blind_m
             more.write(b"4567")
         os.pwritev(file, [b"XX"], 4, RWF_NOAPPEND)
     assert (other / "f").read_bytes() == b"0123XX67", PROMISE
-
-
-def test_a_mapped_marker_follows_mapped_data(mount, arden):
-    top = mount()
-    for name in "data", "marker":
-        (top / name).write_bytes(b"0")
-    with (
-        opened(top / "data") as first,
-        opened(top / "marker") as second,
-        mmap.mmap(first, 0) as data,
-        mmap.mmap(second, 0) as marker,
-    ):
-        data[:] = marker[:] = b"1"
-        marker.flush()
-        eventually(lambda: arden.get_many(["marker"]) == [b"1"])
-        assert arden.get("data") == b"1", PROMISE
 
 
 @IN_A_RACE

@@ -9,3 +9,5 @@
 **Fix.** Open, and no change was built. The site is in the same state as one whose container is still empty, and that one must go on writing in a partition. Nobody else has checked this argument.
 
 **Test.** `tests/faults/access/k75_a_full_quota_holds_on_old_disks.py`.
+
+**Since 0.14.0** what is left is [a limit in the manual](../../limits.md), and `a_full_quota_holds_on_old_disks_once_their_site_is_back` asserts that.

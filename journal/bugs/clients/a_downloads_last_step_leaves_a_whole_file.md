@@ -17,3 +17,5 @@ In all five, the copier then undid a write that the parent had made after that. 
 **Cost.** A file that is overwritten has its new part written twice. One that is renamed gets a new inode number.
 
 **Test.** The test of this name, and `test_a_download_into_a_linked_file_is_never_cut_short`, whose kill is expected to fail.
+
+**Since 0.14.0** what is left is [a limit in the manual](../../limits.md), and `test_a_download_into_a_linked_file_ends_whole_or_stays_beside_it` asserts that.

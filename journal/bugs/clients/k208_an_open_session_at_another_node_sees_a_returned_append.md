@@ -11,3 +11,5 @@
 **Failed attempts.** A session's `get` was timed with that question before it. The median for 4 KiB rose from 0.30 to 1.90 ms (501 of each, three nodes, 32 cores with a load of 150). That was not built into sessions: it puts a probe behind each of thousands of readers' calls, and no run at that scale has been made. Having the writer wait for every node fails as soon as one is slow, since that serves reads for 0.8 s more.
 
 **Test.** The case of this name, which may fail.
+
+**Since 0.14.0** what is left is [a limit in the manual](../../limits.md), and `another_process_sees_an_fsspec_append_that_has_returned` asserts that.

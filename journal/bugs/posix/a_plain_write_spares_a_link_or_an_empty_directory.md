@@ -44,3 +44,5 @@ peak's 1.5 million a second, and makes programs that follow the released manual 
 What could be ended was the loss and the silence. History keeps the link or the directory, `plait restore` brings it back, and `plait conflicts` and the status now list the path.
 
 **Test.** `test_a_plain_write_over_a_link_or_a_directory_is_listed_and_can_be_undone`. `test_a_plain_write_spares_a_link_or_an_empty_directory` in `tests/test_known_issues.py` is still expected to fail.
+
+**Since 0.14.0** what is left is [a limit in the manual](../../limits.md), and `test_a_plain_write_replaces_a_link_or_an_empty_directory` asserts that.

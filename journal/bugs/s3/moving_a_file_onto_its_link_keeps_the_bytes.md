@@ -17,3 +17,5 @@ An index of links would not settle it either. The endpoint gets the same delete 
 **Cost.** rclone has no MD5 for such a key.
 
 **Test.** `tests/faults/s3/moving_a_file_onto_its_link_keeps_the_bytes.py`. What is open has `rclone_moves_a_file_onto_its_link_by_checksum.py`, expected to fail.
+
+**Since 0.14.0** what is left is [a limit in the manual](../../limits.md), and `a_file_that_rclone_moves_onto_its_link_can_be_restored` asserts that.

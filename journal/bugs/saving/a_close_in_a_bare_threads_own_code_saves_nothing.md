@@ -12,3 +12,5 @@ work on. AnyIO, Trio and a program's own queues each have another.
 What is left has no fix: see [the proof and the attempts to refute it](../../fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart).
 
 **Test.** The test of this name in `tests/test_known_issues.py`, expected to fail.
+
+**Since 0.14.0** what is left is [a limit in the manual](../../limits.md), and `test_a_close_in_a_bare_threads_own_code_saves_what_was_written` asserts that.

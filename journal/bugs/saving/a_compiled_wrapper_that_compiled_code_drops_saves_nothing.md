@@ -11,3 +11,5 @@
 What is left has no fix: see [the proof and the attempts to refute it](../../fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart).
 
 **Test.** The test of this name in `tests/test_known_issues.py`, which is expected to fail.
+
+**Since 0.14.0** what is left is [a limit in the manual](../../limits.md), and `test_a_dropped_arrow_stream_saves_what_was_written` asserts that.

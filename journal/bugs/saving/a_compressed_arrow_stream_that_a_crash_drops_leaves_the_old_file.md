@@ -17,3 +17,5 @@ What is left has no fix: see [the proof and the attempts to refute it](../../fss
 
 **Test.** The case of this name, and `test_a_compiled_wrapper_that_is_dropped_saves_nothing`. The case with `pool`, and
 `test_a_compiled_wrapper_that_compiled_code_drops_saves_nothing`, are expected to fail.
+
+**Since 0.14.0** what is left is [a limit in the manual](../../limits.md), and `a_compressed_arrow_stream_that_a_crash_drops_leaves_the_old_file` asserts that.

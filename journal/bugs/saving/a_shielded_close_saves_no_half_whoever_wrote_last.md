@@ -16,3 +16,5 @@ Asking the opener too was built. It mended the sibling, and refused those whole 
 What is left has no fix: see [the proof and the attempts to refute it](../../fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart).
 
 **Test.** The case of this name. With `footer`, `sibling` or `all-in-tasks` it is expected to fail.
+
+**Since 0.14.0** what is left is [a limit in the manual](../../limits.md), and `a_shielded_close_saves_no_half_whoever_wrote_last` asserts that.

@@ -18,3 +18,5 @@ that its parent is Apptainer. It could fail the command's last call instead, but
 **Refuted since.** [A fix is left to try](../../no-fix.md#apptainers-exit-code).
 
 **Test.** The test of this name in `tests/test_known_mount_issues.py`, expected to fail. It plays Apptainer's part, and does not run it.
+
+**Since 0.14.0** what is left is [a limit in the manual](../../limits.md), and `test_under_apptainer_only_the_token_file_tells_of_a_failed_save` asserts that.

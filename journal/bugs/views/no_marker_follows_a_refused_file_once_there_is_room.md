@@ -28,3 +28,5 @@ file would still be partial. Those writes would also take the room that the prog
 **Refuted since.** [A fix is left to try](../../no-fix.md#a-marker-after-enospc).
 
 **Test.** The test of this name in `tests/test_known_issues.py`, expected to fail.
+
+**Since 0.14.0** what is left is [a limit in the manual](../../limits.md), and `test_a_program_that_ignores_a_refusal_can_write_its_marker_but_gets_no_token` asserts that.

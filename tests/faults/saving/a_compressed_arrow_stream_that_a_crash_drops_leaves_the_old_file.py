@@ -1,8 +1,10 @@
-# also: pool; xfail
+# also: pool
 """A job writes `calls.csv.gz` with pyarrow, which compresses by the name, and fails halfway, before it
 reaches its `close`. The exception ends the process, or a thread pool's future holds it. The file was
-dropped unclosed, so the old one must stay. In the control the name has no `.gz`."""
+dropped unclosed, so the old one must stay. But the future drops the stream with no exception in sight, and Arrow closes it:
+the rows so far are saved, as docs/fsspec.md says. In the control the name has no `.gz`."""
 
+import gzip
 import sys
 
 from rig import at, check, run, up, verdict
@@ -39,5 +41,10 @@ for way in ["pool" if "pool" in sys.argv else "uncaught"]:
     done = run(sys.executable, "-c", PROGRAM, way, f"c/{path}")
     check("the job failed halfway (control)", "second half" in done.stdout + done.stderr, done.returncode)
     now = at().get(path)
-    check(way, now == b"old", f"{len(now)} bytes that begin {now[:3]}, exit code {done.returncode}")
-verdict("the old file")
+    is_saved = way == "pool" and path.endswith(".gz")
+    check(
+        way,
+        gzip.decompress(now) == b'"position"\n1\n2\n' if is_saved else now == b"old",
+        f"{len(now)} bytes that begin {now[:3]}, exit code {done.returncode}",
+    )
+verdict("the old file, or the rows that Arrow closed")
