@@ -18,6 +18,7 @@ pub fn act_of(call: &Call, policy: &Policy, topology: &Topology) -> Option<Strin
     let in_words = |amendment| amendment_in_words(amendment, policy, topology);
     match call {
         Call::Reconfigure(topology) => Some(format!("set topology version {}", topology.version)),
+        Call::MoveTo(address) => Some(format!("move this node to {address}")),
         Call::Vouch(known) if policy.includes(known) => Some("vouch for the site's disks".into()),
         Call::Vouch(news) => Some(format!("{}; vouch for the site's disks", in_words(news))),
         Call::VouchFor(site, news) => {

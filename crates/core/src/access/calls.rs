@@ -69,7 +69,7 @@ fn spare(cx: &Context, lanes: &BTreeMap<LaneId, Offset>, key: KeyId, spared: &mu
 /// Whether the call does what cannot be undone if its caller turns out to be revoked.
 pub fn is_final(call: &Call) -> bool {
     match call {
-        Call::Vouch(_) | Call::VouchFor(..) | Call::Reconfigure(_) => true,
+        Call::Vouch(_) | Call::VouchFor(..) | Call::Reconfigure(_) | Call::MoveTo(_) => true,
         Call::Amend(amendment) => !amendment.admitted.is_empty(),
         _ => false,
     }

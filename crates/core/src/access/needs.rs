@@ -48,6 +48,7 @@ pub fn of_call(call: &Call) -> Need {
         | Call::OldCopies
         | Call::Topology => Need::Nothing,
         Call::Reconfigure(_)
+        | Call::MoveTo(_)
         | Call::Inventory { .. }
         | Call::Leftovers(_)
         | Call::StatusOf(_)

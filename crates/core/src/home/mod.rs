@@ -282,6 +282,10 @@ impl Home {
             | Call::Leftovers(_)
             | Call::OldCopies => {}
             Call::Reconfigure(topology) => self.cutter_calls.reconfigure(cx, caller, principal, topology),
+            Call::MoveTo(address) => {
+                cx.finish(caller, Ok(Value::Nothing.into()));
+                cx.move_to(address);
+            }
         }
     }
 

@@ -203,6 +203,10 @@ impl Context {
         }
     }
 
+    pub fn move_to(&mut self, address: String) {
+        self.io.outputs.push(Output::MoveTo(address));
+    }
+
     pub fn adjust_pace(&mut self) {
         let pace =
             Pace::new(self.members().count(), self.load.written.per_second(self.io.now), self.load.cpu);

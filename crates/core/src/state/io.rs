@@ -84,6 +84,8 @@ pub enum Output {
     /// The policy is now this. The owner refuses the nodes whose certificates it revokes.
     Policy(Arc<Policy>),
     Audit(Box<Audit>),
+    /// The node must stop, and may start again only at this address. The replies just before this wait until that is on disk.
+    MoveTo(String),
     /// The node must stop, for this reason.
     Halt(String),
 }

@@ -328,6 +328,8 @@ pub enum Call {
     Elsewhere,
     /// Replaces the topology with its next version.
     Reconfigure(Topology),
+    /// Stops the node, and lets its data directory start again only at this address.
+    MoveTo(String),
     /// The node's revocations and quotas.
     Policy,
     /// Adds to those. Answered once the node has the result on disk.
