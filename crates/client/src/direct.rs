@@ -51,6 +51,11 @@ impl Direct {
         }
     }
 
+    /// Stops the node, whose data directory then starts only at this address.
+    pub async fn move_to(self, address: String) -> Result<()> {
+        self.call(Call::MoveTo(address)).await.map(drop)
+    }
+
     async fn call(self, call: Call) -> Result<Value> {
         let (input, output) = tokio::io::split(self.0);
         let (mut input, mut output) = (Reader::new(input), Writer::new(output));

@@ -18,6 +18,7 @@ mod lookups;
 mod metrics;
 mod moved;
 mod naps;
+mod new_address;
 mod outbound;
 mod process;
 mod receipts;
@@ -47,6 +48,7 @@ use signal_hook_tokio::Signals;
 
 use crate::audit::AuditLog;
 use crate::descriptors::Descriptors;
+use crate::new_address::NewAddress;
 use crate::process::Process;
 use crate::router::Router;
 use crate::threads::Threads;
@@ -73,6 +75,7 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
 
 async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Handle) -> anyhow::Result<()> {
     let mut signals = Signals::new([Signal::TERM, Signal::INT].map(Signal::as_raw))?;
+    NewAddress::in_directory(&config.data).arrive(config.bind).await?;
     let (descriptors, usual) = (Descriptors::of_process(), Options::default());
     let open_files = usual.open_files.min(descriptors.for_store());
     let options = Options { space_limit: config.space_limit, open_files, ..usual };

@@ -25,6 +25,7 @@ use crate::fast_path::{AtHand, FastPaths};
 use crate::gathering::Gathering;
 use crate::inbox::{self, Duty, Inbox, Item};
 use crate::lookups::Turns;
+use crate::new_address::NewAddress;
 use crate::outbound::Peers;
 use crate::process::Process;
 use crate::replicas::{Lookup, Replicas, Slot, Submitted};
@@ -98,6 +99,7 @@ pub struct Shared {
     /// The node is due earlier than the timer task thinks.
     pub due: Notify,
     halt: mpsc::UnboundedSender<String>,
+    new_address: NewAddress,
 }
 
 fn clocks(epoch: Instant) -> Clocks {
@@ -152,6 +154,7 @@ impl Shared {
             epoch,
             due: Notify::new(),
             halt: halt.clone(),
+            new_address: NewAddress::in_directory(&config.data),
         })
     }
 
@@ -447,6 +450,12 @@ impl Shared {
                     deferred_jobs.push(DeferredJob::InformZones);
                 }
                 Output::Audit(audit) => self.audit.record(audit),
+                Output::MoveTo(address) => {
+                    core.stopped = true;
+                    if !self.new_address.leave_for(&address, self.halt.clone()) {
+                        ends.clear();
+                    }
+                }
                 Output::Halt(reason) => {
                     core.stopped = true;
                     drop(self.halt.send(reason));

@@ -18,7 +18,7 @@ nodes["brisk-0"].wait()
 file, own = DIR / "topology.toml", DIR / "brisk-0" / "node.toml"
 text = file.read_text().replace("127.0.2.1:7403", "127.0.2.9:7413").replace(":7403", ":7413")
 file.write_text(re.sub(r"(?m)^version = (\d+)", lambda it: f"version = {int(it[1]) + 1}", text))
-admin("apply", "--yes", check=True)
+admin("apply", "--yes", "--force", check=True)
 own.write_text(own.read_text().replace(":7403", ":7413"))
 start("brisk-0")
 
@@ -29,7 +29,7 @@ def flush():
         session.flush(40)
 
 
-admin("apply", "--yes", check=True)
+admin("apply", "--yes", "--force", check=True)
 outcome = attempt(flush)
 check("a flush at Brisk", not refused(outcome), repr(outcome))
 verdict("a flush through the moved gateway")

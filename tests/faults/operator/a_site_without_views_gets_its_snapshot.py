@@ -1,17 +1,21 @@
+# also: interrupted
 """In a partition, a step at Arden reads `input` and writes `log`. Both disks with `input` are then lost, so Arden has
 published a lost range and lacks a shard, and Brisk holds `log` back. Corvel writes a new `log`, and is lost before that
 one's cause has left. After `declare-lost --let-in`, the first `log` must be in a snapshot, though no site could read it
-before. Control: there is no new `log`."""
+before. Control: there is no new `log`. With `interrupted` there is no Brisk, so no site gives views, and the first command
+ends just after its declaration, since its output is closed."""
 
 import os
 import shutil
+import subprocess
 import sys
 import time
 
-from rig import CLUSTER, A, at, attempt, check, dev, kill, now, pid_of, run, start, up, verdict
+from rig import CLUSTER, A, at, attempt, check, dev, kill, now, pid_of, run, spawn, start, up, verdict
 from routes import at_node
 
-up("--rtt", "20", "--threads", "1", "--mbit", "8", sites="arden,brisk,corvel", nodes=3)
+SURVIVORS = ["arden"] if "interrupted" in sys.argv else ["arden", "brisk"]
+up("--rtt", "20", "--threads", "1", "--mbit", "8", sites=",".join([*SURVIVORS, "corvel"]), nodes=3)
 with at() as s:
     s.put("first", b"x")
     s.flush()
@@ -51,11 +55,24 @@ while steady < 6:
     time.sleep(1)
     steady = steady + 1 if (missing := at().status()["missing"]) else 0
 # Corvel's lane comes first, while Arden still gives no views.
-for lane in sorted({it["lane"] for it in missing}, reverse=True):
+lanes = sorted({it["lane"] for it in missing}, reverse=True)
+if "interrupted" in sys.argv:
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    command = spawn(["plait", "admin", "declare-lost", "--let-in", CLUSTER, lanes[0]], **pipes)
+    said = b""
+    while b"Type yes" not in said:
+        said += (more := command.stderr.read1())
+        assert more, said
+    command.stdout.close()
+    command.stdin.write(b"yes\n")
+    command.stdin.close()
+    command.wait(120)
+    check("the loss is declared (control)", lanes.pop(0) in (CLUSTER / "topology.toml").read_text(), said)
+for lane in lanes:
     print(run("plait", "admin", "declare-lost", "--let-in", "--yes", CLUSTER, lane, check=True).stdout)
 run("plait", "health", "--wait", "30", check=True)
 time.sleep(3)
-for site in "arden", "brisk":
+for site in SURVIVORS:
     s = at(site)
     files = {"log": attempt(lambda: s.get("log"))}
     for snapshot in s.snapshots():

@@ -23,7 +23,7 @@ file.write_text(re.sub(r"(?m)^version = (\d+)", lambda it: f"version = {int(it[1
 # The operator's files do not reach the old machine.
 own = DIR / "brisk-0" / "topology.toml"
 kept = own.read_text()
-admin("apply", "--yes", check=True)
+admin("apply", "--yes", "--force", check=True)
 own.write_text(kept)
 if "control" not in sys.argv:
     old = start("brisk-0")

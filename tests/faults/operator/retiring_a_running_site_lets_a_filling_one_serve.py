@@ -1,6 +1,6 @@
 """Arden is the only site. Dunmore is added, and fills over a slow link. Arden must go before that is done, so the
-operator retires it with `--force` while it still runs. `retire` must then let Dunmore serve reads, or say that it has
-not. With `control`, Arden is stopped first."""
+operator retires it with `--force` while it still runs. `retire` must name the command that lets Dunmore serve
+reads, and that must work. With `control`, Arden is stopped first."""
 
 import os
 import sys
@@ -25,8 +25,10 @@ if "control" in sys.argv:
     kill("arden-0", "arden-1")
 retired = run("plait", "admin", "retire", "--yes", "--force", CLUSTER, "arden", check=True)
 said = retired.stdout + retired.stderr
+check("`retire` names the next step", "--unfilled" in said, said)
+run("plait", "admin", "declare-lost", CLUSTER, "--unfilled", "--yes", check=True)
 began = now()
 while refused(got := attempt(lambda: at("dunmore", timeout=5).exists("new"))) and now() < began + 30:
     time.sleep(1)
-check("a read at Dunmore", not refused(got) or "declare-lost" in said, f"{got}; `retire` said: {said}")
+check("a read at Dunmore", not refused(got), got)
 verdict("the site that is left to serve reads")

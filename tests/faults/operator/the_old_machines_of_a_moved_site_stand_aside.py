@@ -1,9 +1,6 @@
-# also: unheard; xfail soon
-"""All nodes of a site with one gateway are moved, and their old machines start again. Only another site can tell those, and only
-the gateway reaches it. Each must say that it has been moved, and then take no write. The new machines must carry on.
-With `unheard` the other site is down by then, so nobody tells them."""
+"""All nodes of a site with one gateway are moved by force, and their old machines start again. Only another site can tell those, and only
+the gateway reaches it. Each must say that it has been moved, and then take no write. The new machines must carry on."""
 
-import sys
 import time
 
 from _moves import move, start_from
@@ -17,17 +14,9 @@ with at("brisk") as session:
 kill(*A, *B)
 for file in (CLUSTER / node / "node.toml" for node in A + B):
     file.write_text(file.read_text().split("[routes]")[0])
-others = [start_from(CLUSTER / node) for node in A]
+for node in A:
+    start_from(CLUSTER / node)
 move(B)
-
-if "unheard" in sys.argv:
-    for process in others:
-        process.kill()
-    for node in B:
-        start_from(TMP / node)
-    outcome = attempt(lambda: at("brisk", timeout=10).put("lost", b"x"))
-    check("a put through the old machines", refused(outcome), outcome or "acknowledged")
-    verdict("the old machines to take no write")
 
 logs = [TMP / f"{node}.log" for node in B]
 for node, log in zip(B, logs, strict=True):

@@ -1,5 +1,5 @@
 """Brisk is added to a cluster of one site, and is still filling when Arden is lost for good. The operator
-retires Arden, as the manual says. What never reached Brisk may be unavailable, but a job at Brisk must be
+retires Arden and gives up what only it had, as the manual says. What never reached Brisk may be unavailable, but a job at Brisk must be
 able to read a new file that it writes there. And `plait health` must not pass while a job cannot, before the
 retirement or after it. The control lets Brisk catch up first."""
 
@@ -54,7 +54,11 @@ else:
 kill(*A)
 time.sleep(5)
 job_between_health_checks("before")
-run("plait", "admin", "retire", CLUSTER, "arden", "--yes", check=True)
+retired = run("plait", "admin", "retire", CLUSTER, "arden", "--yes", check=True)
+check("`retire` declares no loss", "[[lost]]" not in (CLUSTER / "topology.toml").read_text(), retired.stdout)
+if "control" not in sys.argv:
+    check("`retire` names the next step", "--unfilled" in retired.stderr, retired.stderr)
+    run("plait", "admin", "declare-lost", CLUSTER, "--unfilled", "--yes", check=True)
 time.sleep(15)
 got = job_between_health_checks("after")
 print(run("plait", "--config", config("brisk"), "status").stdout)

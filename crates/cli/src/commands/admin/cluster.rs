@@ -351,6 +351,10 @@ impl Cluster {
         Ok(try_join_all(self.zones(None).await.iter().map(Zone::statuses)).await?.concat())
     }
 
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
     pub fn file(&self) -> PathBuf {
         self.dir.join("topology.toml")
     }

@@ -4,35 +4,45 @@
 //! its bytes have moved on, by a rename or a copy that is lost. Nothing tells that from a write that was meant to end it.
 //!
 //! A site that gives no views, or that the operator cannot reach, has another site name its cut. That snapshot shows
-//! once the cut's records have arrived or are declared lost.
+//! once the cut's records have arrived or are declared lost. If no site gives views, the cuts wait in the deployment directory.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use plait_client::Error;
 use plait_model::status::{Inventory, Status};
-use plait_model::topology::{Lost, Site};
-use plait_model::{Cut, LaneId, Offset};
+use plait_model::topology::{Lost, Site, ZoneId};
+use plait_model::{Cut, LaneId, Offset, codec};
+use plait_net::config;
+use serde::{Deserialize, Serialize};
 
+use super::cluster::Cluster;
 use super::proof;
 use super::zone::Zone;
 use crate::show;
 
 /// How long a site's nodes may take to read the rest of a lane. They go on for the next try.
 const READING: Duration = Duration::from_secs(30);
+const UNNAMED: &str = "before-loss.pending";
 
 /// The cuts of sites that can take no snapshot themselves.
-#[derive(Default)]
-pub struct Unnamed {
+#[derive(Serialize, Deserialize)]
+struct Unnamed {
+    zone: ZoneId,
+    /// What is about to be declared lost.
+    lost: Vec<Lost>,
     containers: BTreeSet<String>,
     cuts: Vec<(String, Arc<Cut>)>,
 }
 
 /// Takes snapshots of each container that has a held-back log, or a record beyond what is `lost`. Unless `force`, a failure
-/// is a refusal. If no site gives views, it returns the cuts to name after the declaration.
-pub async fn keep(zone: &Zone, lost: &[Lost], force: bool) -> Result<Unnamed> {
+/// is a refusal. If no site gives views, it saves the cuts for [`resume`] to name after the declaration.
+pub async fn keep(zone: &Zone, lost: &[Lost], force: bool) -> Result<()> {
     let insist = |outcome: Result<()>| match outcome {
         Err(error) if force => {
             eprintln!("plait: {error:#}");
@@ -68,29 +78,62 @@ pub async fn keep(zone: &Zone, lost: &[Lost], force: bool) -> Result<Unnamed> {
         insist(keep_at(zone, site, &containers).await)?;
     }
     others.retain(|(_, cut)| !cut.lanes.is_empty() && !takers.iter().any(|(_, theirs)| theirs.covers(cut)));
-    let mut unnamed = Unnamed { containers, cuts: others };
-    if let Some((site, _)) = takers.first() {
-        insist(std::mem::take(&mut unnamed).name_at(zone, site).await)?;
+    let unnamed = Unnamed { zone: zone.id, lost: lost.into(), containers, cuts: others };
+    match takers.first() {
+        Some((site, _)) => insist(unnamed.name_at(zone, site).await),
+        None => insist(save(&zone.dir, load(&zone.dir)?.into_iter().chain([unnamed]).collect())),
     }
-    Ok(unnamed)
+}
+
+/// Names the saved cuts whose loss has been declared, and forgets the others. Nothing that they show is freed until a retention
+/// window after their sites give views.
+pub async fn resume(cluster: &Cluster) -> Result<()> {
+    let (mut left, mut outcome) = (Vec::new(), Ok(()));
+    for unnamed in load(cluster.dir())? {
+        let zone = cluster.zone(unnamed.zone).await;
+        let name = async {
+            let reached = zone.topology.live_sites().find(|site| zone.sessions.contains_key(&site.id));
+            unnamed.name_at(&zone, reached.context("no site answers")?).await
+        };
+        if unnamed.lost.iter().all(|it| zone.topology.lost.contains(it))
+            && let Err(error) = name.await
+        {
+            outcome = Err(error);
+            left.push(unnamed);
+        }
+    }
+    save(cluster.dir(), left)?;
+    outcome.context("what the sites showed before a declared loss is in no snapshot yet: run this again once one gives views")
+}
+
+fn load(dir: &Path) -> Result<Vec<Unnamed>> {
+    match std::fs::read_to_string(dir.join(UNNAMED)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        read => Ok(codec::decode(&BASE64_STANDARD.decode(read?)?)?),
+    }
+}
+
+fn save(dir: &Path, all: Vec<Unnamed>) -> Result<()> {
+    let file = dir.join(UNNAMED);
+    if !all.is_empty() {
+        config::save(&file, &BASE64_STANDARD.encode(codec::encode(&all)))?;
+    } else if file.exists() {
+        std::fs::remove_file(file)?;
+    }
+    Ok(())
 }
 
 impl Unnamed {
-    /// Nothing that those cuts show is freed until a retention window after their sites give views.
-    pub async fn name(self, zone: &Zone) -> Result<()> {
-        let reached = zone.topology.live_sites().find(|site| zone.sessions.contains_key(&site.id));
-        let named = self.name_at(zone, reached.context("no site answers")?).await;
-        named.context("the loss is declared, but what the sites showed before is in no snapshot")
-    }
-
-    async fn name_at(self, zone: &Zone, at: &Site) -> Result<()> {
-        for (site, cut) in self.cuts {
+    async fn name_at(&self, zone: &Zone, at: &Site) -> Result<()> {
+        for (site, cut) in &self.cuts {
             let name = new_name()?;
             for container in &self.containers {
                 match zone.session_in(at, container).await?.create_snapshot_of(&name, cut.clone()).await {
                     // The cut is from old disks, and the other sites have gone on for a whole window since.
-                    Err(Error::Expired(_)) => {}
-                    made => report(made.map_err(Into::into), &site, container, &name)?,
+                    Err(Error::Expired(_)) => {
+                        eprintln!("plait: what {site} showed of {container} is too old for a snapshot")
+                    }
+                    made => report(made.map_err(Into::into), site, container, &name)?,
                 }
             }
         }

@@ -14,7 +14,7 @@ use plait_model::topology::{Lost, ZoneId};
 use plait_model::{LaneId, Ranges, Topology};
 
 use super::cluster::Cluster;
-use super::last_views::Unnamed;
+use super::zone::Zone;
 use super::{Confirm, Place, last_views, proof, salvage};
 use crate::commands::status::held_back;
 use crate::show;
@@ -28,7 +28,11 @@ pub struct DeclareLost {
     #[command(flatten)]
     place: Place,
     /// The lane, as `plait status` shows it
-    lane: LaneId,
+    #[arg(required_unless_present = "unfilled")]
+    lane: Option<LaneId>,
+    /// Give up all that only retired sites had, where the sites that are left had not filled yet
+    #[arg(long, conflicts_with_all = ["lane", "start", "let_in"])]
+    unfilled: bool,
     /// Only the missing range that starts here
     #[arg(long, value_name = "OFFSET")]
     start: Option<u64>,
@@ -44,7 +48,38 @@ pub struct DeclareLost {
 
 impl DeclareLost {
     pub async fn run(self) -> Result<()> {
-        let (mut cluster, lane) = (Cluster::resume(&self.place.dir).await?, self.lane);
+        let mut cluster = Cluster::resume(&self.place.dir).await?;
+        // No site may give views until this run has declared another loss.
+        if let Err(error) = last_views::resume(&cluster).await {
+            eprintln!("plait: {error:#}");
+        }
+        if !self.unfilled {
+            return self.declare_lane(cluster).await;
+        }
+        cluster.agreed()?;
+        let mut is_any_unfilled = false;
+        for zone in cluster.zones(None).await {
+            if unfilled(&zone).await?.is_some() {
+                is_any_unfilled = true;
+                let sites = zone.cluster.site_names(zone.id);
+                self.confirm
+                    .ask(&format!("Declare lost all data of retired sites that has not reached {sites}?"))?;
+                release_unfilled(&mut cluster, zone.id, self.force).await?;
+            }
+        }
+        ensure!(
+            is_any_unfilled,
+            "each container has a site that has filled, or is silent; see `plait status`"
+        );
+        Ok(())
+    }
+
+    fn lane(&self) -> LaneId {
+        self.lane.expect("it is required without --unfilled")
+    }
+
+    async fn declare_lane(self, mut cluster: Cluster) -> Result<()> {
+        let lane = self.lane();
         let (mut topology, mut zone, mut statuses) = (cluster.agreed()?, ZoneId::DEFAULT, Vec::new());
         for candidate in cluster.zones(None).await {
             if self.listed(&statuses, |_| true).is_empty() {
@@ -72,8 +107,8 @@ impl DeclareLost {
         }
         describe_silence(&statuses)?;
         let vanishing = self.listed(&statuses, |gap| self.let_in || !gap.unpublished);
-        let (lost, unnamed): (Vec<Lost>, _) = match vanishing.is_empty() {
-            true => Default::default(),
+        let lost = match vanishing.is_empty() {
+            true => Vec::new(),
             false => self.prove(&mut cluster, zone, &statuses, &vanishing).await?,
         };
         let was_shown = lost.iter().any(|it| it.time != Lost::NEVER_SHOWN);
@@ -91,7 +126,7 @@ impl DeclareLost {
         if !lost.is_empty() {
             show::line(format_args!("declared {} of lane {lane} lost", proof::size(&lost)))?;
         }
-        unnamed.name(&cluster.zone(zone).await).await?;
+        last_views::resume(&cluster).await?;
         // A file may lack bytes of several lanes.
         let is_settled = |gap: &Missing| {
             gap.unpublished || (gap.lane == lane.to_string() && listed.covers(&(gap.from..gap.to)))
@@ -104,14 +139,14 @@ impl DeclareLost {
 
     /// Whether an earlier run of this command, which may have been cut short, had files to salvage for `lost`.
     fn has_declared(&self, lost: &Lost) -> bool {
-        lost.lane == self.lane
+        lost.lane == self.lane()
             && lost.time != Lost::NEVER_SHOWN
             && self.start.is_none_or(|start| lost.range.contains(&start))
     }
 
     /// What the sites list of the lane, of the kind that `is_meant`.
     fn listed(&self, statuses: &[Status], is_meant: impl Fn(&Missing) -> bool) -> Ranges {
-        let lane = self.lane.to_string();
+        let lane = self.lane().to_string();
         let gaps = statuses.iter().flat_map(Status::absent).filter(|gap| gap.lane == lane && is_meant(gap));
         gaps.filter(|gap| self.start.is_none_or(|start| start == gap.from))
             .map(|gap| gap.from..gap.to)
@@ -119,18 +154,18 @@ impl DeclareLost {
     }
 
     fn waiting<'a>(&self, status: &'a Status) -> Vec<&'a HeldBack> {
-        let lane = self.lane.to_string();
+        let lane = self.lane().to_string();
         status.held_back.iter().chain(&status.stranded).filter(|log| log.awaits(&lane)).collect()
     }
 
-    /// Asks the operator, and then every node. Gives the parts of `ranges` that none has, and the cuts that still need snapshots.
+    /// Asks the operator, and then every node. Gives the parts of `ranges` that none has.
     async fn prove(
         &self,
         cluster: &mut Cluster,
         zone: ZoneId,
         statuses: &[Status],
         ranges: &Ranges,
-    ) -> Result<(Vec<Lost>, Unnamed)> {
+    ) -> Result<Vec<Lost>> {
         for status in statuses {
             match self.waiting(status) {
                 logs if logs.is_empty() => {
@@ -156,16 +191,16 @@ impl DeclareLost {
         let lost = proof::loss(
             &cluster.main(),
             zone,
-            ranges.iter().map(|range| (self.lane, range)).collect(),
+            ranges.iter().map(|range| (self.lane(), range)).collect(),
             self.force,
         )
         .await?;
-        let unnamed = last_views::keep(zone, &lost, self.force).await?;
-        Ok((lost, unnamed))
+        last_views::keep(zone, &lost, self.force).await?;
+        Ok(lost)
     }
 
     fn describe_end(&self, statuses: &[Status]) -> Result<()> {
-        let (lane, dir) = (self.lane, self.place.dir.display());
+        let (lane, dir) = (self.lane(), self.place.dir.display());
         show::line(format_args!(
             "lane {lane} has ended: no site waits for its rest, which none has published, and no file has changed"
         ))?;
@@ -202,16 +237,19 @@ fn losses_of(topology: &mut Topology, zone: ZoneId) -> (&mut Vec<Lost>, &mut BTr
     (&mut placed.lost, &mut placed.ended)
 }
 
-/// After a retirement: if each site that is left was still filling, gives up what only retired sites had, so that they serve.
-pub async fn release_unfilled(cluster: &mut Cluster, id: ZoneId) -> Result<()> {
+/// The sites' statuses, if each of them answers and is still filling.
+pub async fn unfilled(zone: &Zone) -> Result<Option<Vec<Status>>> {
+    let statuses = zone.statuses().await?;
+    let have_all_answered = statuses.len() >= zone.topology.live_sites().count().max(1);
+    Ok((have_all_answered && statuses.iter().all(|status| status.floor.unreached)).then_some(statuses))
+}
+
+/// Gives up what only retired sites had, until a site serves.
+async fn release_unfilled(cluster: &mut Cluster, id: ZoneId, force: bool) -> Result<()> {
     let mut deadline = Instant::now() + LISTING;
     loop {
         let zone = cluster.zone(id).await;
-        let statuses = zone.statuses().await?;
-        let is_silent = statuses.len() < zone.topology.live_sites().count().max(1);
-        if is_silent || !statuses.iter().all(|status| status.floor.unreached) {
-            return Ok(());
-        }
+        let Some(statuses) = unfilled(&zone).await? else { return Ok(()) };
         ensure!(Instant::now() < deadline, "`plait status` lists what it waits for");
         let listed = statuses.iter().flat_map(|status| &status.missing);
         let listed: LaneRanges = listed
@@ -221,16 +259,16 @@ pub async fn release_unfilled(cluster: &mut Cluster, id: ZoneId) -> Result<()> {
             .collect();
         if !listed.is_empty() {
             let (lost, mut topology) =
-                (proof::loss(&cluster.main(), &zone, listed, false).await?, cluster.written().clone());
+                (proof::loss(&cluster.main(), &zone, listed, force).await?, cluster.written().clone());
             let size = proof::size(&lost.iter().map(|it| (it.lane, it.range.clone())).collect());
-            let unnamed = last_views::keep(&zone, &lost, false).await?;
+            last_views::keep(&zone, &lost, force).await?;
             losses_of(&mut topology, id).0.extend(lost);
             cluster.change(topology).await?;
             show::line(format_args!(
                 "declared {size} lost, which never reached {}",
                 zone.cluster.site_names(id)
             ))?;
-            unnamed.name(&cluster.zone(id).await).await?;
+            last_views::resume(cluster).await?;
             deadline = Instant::now() + LISTING;
         }
         tokio::time::sleep(POLL).await;

@@ -10,6 +10,7 @@ mod keys;
 mod last_views;
 mod leftovers;
 mod losses;
+mod moves;
 mod nodes;
 mod place;
 mod proof;
@@ -36,6 +37,8 @@ pub enum Command {
     Apply {
         #[command(flatten)]
         place: Place,
+        #[command(flatten)]
+        moves: moves::Moves,
         #[command(flatten)]
         confirm: Confirm,
         #[command(flatten)]
@@ -182,9 +185,9 @@ impl Confirm {
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
-            Self::Apply { place, confirm, wait } => {
+            Self::Apply { place, moves, confirm, wait } => {
                 let mut cluster = Cluster::open(&place.dir).await?;
-                apply(&mut cluster, &confirm).await?;
+                apply(&mut cluster, &moves, &confirm).await?;
                 nodes::settle(cluster, None, &wait).await
             }
             Self::Access(command) => command.run().await,
@@ -228,7 +231,7 @@ impl Command {
     }
 }
 
-async fn apply(cluster: &mut Cluster, confirm: &Confirm) -> Result<()> {
+async fn apply(cluster: &mut Cluster, moves: &moves::Moves, confirm: &Confirm) -> Result<()> {
     cluster.check_not_behind()?;
     let mut topology = cluster.written().clone();
     // A `retire` or a `place` that was killed has left a site or a container closed.
@@ -250,7 +253,7 @@ async fn apply(cluster: &mut Cluster, confirm: &Confirm) -> Result<()> {
     if moves_the_needed || changes.iter().any(|change| change.risky) {
         confirm.ask("Nothing has checked that these changes lose no data.")?;
     }
-    cluster.install(topology).await?;
+    moves.install(cluster, topology).await?;
     show::line(format_args!("the cluster runs version {}", cluster.written().version))
 }
 

@@ -207,15 +207,17 @@ pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
         close_for_good(&mut cluster, &zones, name, open, closed).await.with_context(refusal)?;
     }
     let before = cluster.written().clone();
-    let is_oldest = |&zone: &ZoneId| {
-        before.zone_topology(zone).live_sites().min_by_key(|it| it.id).is_some_and(|it| it.name == name)
-    };
     cluster.change(Topology { version: before.version, ..retired }).await?;
     show::line(format_args!("{name} is retired"))?;
-    for zone in [ZoneId::DEFAULT].into_iter().chain(before.zones().map(|(id, _)| id)).filter(is_oldest) {
-        if let Err(error) = losses::release_unfilled(&mut cluster, zone).await {
-            let sites = cluster.written().site_names(zone);
-            eprintln!("plait: {sites} may serve no reads until `plait admin declare-lost`: {error:#}");
+    for zone in cluster.zones(None).await {
+        let was_there = before.sites_of(zone.id).any(|it| it.name == name);
+        if was_there && losses::unfilled(&zone).await.is_ok_and(|it| it.is_some()) {
+            eprintln!(
+                "plait: {} had not filled yet, and may serve no reads. To give up the data that only retired sites \
+                 had, run `plait admin declare-lost {} --unfilled`",
+                zone.cluster.site_names(zone.id),
+                cluster.dir().display()
+            );
         }
     }
     Ok(())

@@ -213,7 +213,7 @@ fn failures(status: &Status, topology: &Topology) -> Vec<Problem> {
         (
             status.floor.unreached,
             "it serves no reads until it has the cluster's older data, or that is declared lost",
-            DECLARE,
+            "Wait for a site that has it. If all those are retired, run `plait admin declare-lost DIR --unfilled`.",
         ),
     ];
     checks.into_iter().filter(|check| check.0).map(|check| Problem::new(check.1, check.2)).collect()
