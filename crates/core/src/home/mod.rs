@@ -17,7 +17,7 @@ use plait_model::access::Right;
 use plait_model::{Container, LaneId, NodeId, Offset, SessionId};
 use plait_protocol::Error;
 use plait_protocol::early::EarlyCut;
-use plait_protocol::wire::client::{At, Basis, Call, Hello, Op, Read, Reply, Request};
+use plait_protocol::wire::client::{At, Basis, Call, Hello, Op, Read, Reply, Request, Value};
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::round::Ticket;
 
