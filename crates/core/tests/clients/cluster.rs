@@ -228,6 +228,7 @@ impl Cluster {
             }
             Output::Topology(_) | Output::Policy(_) | Output::Audit(_) => {}
             Output::Halt(reason) => panic!("a node halted: {reason}"),
+            Output::MoveTo(_) => panic!("a client has moved a node"),
         }
     }
 }

@@ -109,7 +109,7 @@ pub async fn resume(cluster: &Cluster) -> Result<()> {
 fn load(dir: &Path) -> Result<Vec<Unnamed>> {
     match std::fs::read_to_string(dir.join(UNNAMED)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        read => Ok(codec::decode(&BASE64_STANDARD.decode(read?)?)?),
+        read => Ok(codec::decode(&BASE64_STANDARD.decode(read?)?, UNNAMED)?),
     }
 }
 
