@@ -30,4 +30,15 @@ and two of them are a majority of the old one. Not traced: the node that stayed 
 **Left open.** Old machines serve while they reach no present node that has caught up. To them that is a partition, in which writes must go on: see [the argument for former keys](../../former-keys.md#what-cannot-be-had).
 Those of a wholly moved site first ask another site about half a second after their start. The spare connections of an outbound-only site name no origin, since their opening cannot change.
 
-**Tests.** The case of this name, in which 18 of 25 sessions missed the file without the fix, and `the_old_machines_of_a_moved_site_stand_aside`. Its run with `unheard` is expected to fail.
+**Tests.** The case of this name, in which 18 of 25 sessions missed the file without the fix, and `the_old_machines_of_a_moved_site_stand_aside`.
+
+## Since 0.14.0
+
+What was left open now takes `--force`. `apply --move` has each node store its new address in the file `moved-to`, and stop, before the topology changes. A data directory with that file starts only if random bytes
+that it sends to that address come back to its own listener (`crates/node/src/new_address.rs`).
+
+- The stored topology alone would not do. The copy at the new machine has the same one, and nothing else on a disk tells two machines apart: both may bind `0.0.0.0`, and the disk itself may have moved.
+- The test at every start would fail nodes behind a NAT that cannot dial their own address. So only a moved one makes it, once.
+- `--move` is an option, and not what `apply` always does, since a stale deployment directory looks like a move and must stop no node.
+
+It costs one option, and the nodes must run when `apply` does. The test is `the_old_machines_of_moved_nodes_do_not_start`.

@@ -5,7 +5,7 @@ nobody can tell them. They must take no write. `apply` must refuse the move unti
 import subprocess
 import sys
 
-from _moves import edit_the_topology, start_from, start_new_machines
+from _moves import copy_to_new_machines, edit_the_topology, start_from, start_new_machines
 from rig import CLUSTER, TMP, A, B, at, attempt, check, kill, refused, run, up, verdict
 
 up(sites="arden,brisk", nodes=3)
@@ -19,6 +19,7 @@ for file in (CLUSTER / node / "node.toml" for node in A + B):
     file.write_text(file.read_text().split("[routes]")[0])
 running = {node: start_from(CLUSTER / node) for node in A + B if node != B[0]}
 run("plait", "health", "--wait", "60", check=True)
+old_topology = (CLUSTER / B[0] / "topology.toml").read_text()
 edit_the_topology(moved)
 apply = lambda *options: run("plait", "admin", "apply", CLUSTER, "--yes", *options)
 
@@ -33,6 +34,9 @@ said = apply("--move")
 check("apply --move (control)", said.returncode == 0, said.stderr)
 for node in moved:
     running.pop(node).wait(60)
+copy_to_new_machines(moved)
+for node in moved:  # The operator's files do not reach the old machines.
+    (TMP / node / "topology.toml").write_text(old_topology)
 present = [*running.values(), *start_new_machines(moved)]
 with at("brisk.new") as session:
     session.put("second", b"x")

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use plait_client::Direct;
 use plait_model::{NodeId, Topology};
 use plait_net::{config, deploy};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::cluster::{Cluster, PATIENCE};
 use super::proof;
@@ -18,6 +18,9 @@ use crate::show;
 
 /// A line for each node that has stored its move. Those no longer answer, so a second run could not ask them.
 const STORED: &str = "topology.moving";
+/// A site refuses to move a node until it has noticed that the node has stopped.
+const USUALLY_NOTICED: Duration = Duration::from_secs(3);
+const NOTICED_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Moves {
@@ -38,6 +41,7 @@ impl Moves {
         };
         let line = |node| format!("{} {} {}", new.node_name(node), address(&old, node), address(&new, node));
         let mut unstored = Vec::from_iter(old.moved_in(&new).filter(|&node| !stored.contains(&line(node))));
+        let mut last_stop = None;
         if self.stop && !unstored.is_empty() {
             cluster.check_delivery(&new).await?;
             let reached =
@@ -62,11 +66,17 @@ impl Moves {
                 config::save(&file, &String::from_iter(stored.iter().map(|line| format!("{line}\n"))))?;
                 show::line(format_args!("{name} has stopped: start it at {to}"))?;
             }
+            last_stop = Some(Instant::now());
+            sleep(USUALLY_NOTICED).await;
         }
         self.check(&new, &unstored)?;
-        let stopped = Vec::from_iter(old.moved_in(&new).filter(|&node| stored.contains(&line(node))));
-        await_silence(cluster, &old, &stopped).await;
-        cluster.install(new).await?;
+        while let Err(error) = cluster.install(new.clone()).await {
+            if last_stop.is_none_or(|it| it.elapsed() > NOTICED_WITHIN) {
+                return Err(error);
+            }
+            eprintln!("plait: trying again");
+            sleep(USUALLY_NOTICED).await;
+        }
         if !stored.is_empty() {
             std::fs::remove_file(file)?;
         }
@@ -96,19 +106,4 @@ async fn connect(dir: &Path, topology: &Topology, node: NodeId) -> (NodeId, Resu
         Ok(connected.map_err(|_| anyhow!("it took too long"))??)
     };
     (node, connect.await)
-}
-
-/// A site refuses to move a node that it takes for running.
-async fn await_silence(cluster: &Cluster, topology: &Topology, stopped: &[NodeId]) {
-    let names = BTreeSet::from_iter(stopped.iter().map(|&node| topology.node_name(node)));
-    let deadline = Instant::now() + PATIENCE;
-    while !names.is_empty() && Instant::now() < deadline {
-        let sites = topology.live_sites().filter_map(|site| cluster.session(&site.name).ok());
-        let statuses = join_all(sites.map(async |session| session.status().await)).await;
-        let mut nodes = statuses.iter().flatten().flat_map(|status| &status.nodes);
-        if !nodes.any(|node| node.up && names.contains(&node.name)) {
-            return;
-        }
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
 }
