@@ -35,6 +35,7 @@ mod lost;
 mod patch;
 mod place;
 mod port;
+mod present;
 mod read;
 mod read_leases;
 mod rename;

@@ -35,7 +35,7 @@ pub struct Reader {
 }
 
 /// A published cut, and the session's own writes beyond it.
-type ViewName = (Option<CutName>, Vec<Position>);
+pub(crate) type ViewName = (Option<CutName>, Vec<Position>);
 
 /// A file's bytes in order, in chunks of a few MiB.
 pub struct Download {
@@ -482,8 +482,17 @@ impl Session {
 
     /// A `read` that shows all that the site has published. It goes beside the refresh, and again if that finds a newer cut.
     pub async fn refreshed<F: Future>(&self, read: impl Fn() -> F) -> Result<F::Output> {
+        self.read_beside(self.refresh(), read).await
+    }
+
+    /// Makes `read` beside a call that may move the session to a newer cut, and again if it has moved.
+    pub(crate) async fn read_beside<F: Future>(
+        &self,
+        moving: impl Future<Output = Result<()>>,
+        read: impl Fn() -> F,
+    ) -> Result<F::Output> {
         let views = self.horizon().views;
-        let ((), found) = futures::try_join!(self.refresh(), async { Ok(read().await) })?;
+        let ((), found) = futures::try_join!(moving, async { Ok(read().await) })?;
         Ok(if self.horizon().views == views { found } else { read().await })
     }
 

@@ -216,6 +216,7 @@ impl Node {
                 self.home.count(cx, &self.primaries, from, id, with_cut, survey)
             }
             Message::ReadBarrier(_)
+            | Message::Unpublished(_)
             | Message::Locks(_)
             | Message::Answered { .. }
             | Message::Fetched { .. }

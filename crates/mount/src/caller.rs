@@ -111,6 +111,9 @@ impl Syscalls {
             (libc::SYS_openat, [_, _, flags, ..]) if has(flags, libc::O_CREAT) => {
                 Some(if has(flags, libc::O_EXCL) { Creation::Exclusive } else { Creation::Plain })
             }
+            (libc::SYS_openat, [_, _, flags, ..]) if has(flags, libc::O_WRONLY | libc::O_RDWR) => {
+                Some(Creation::Never)
+            }
             (libc::SYS_mkdirat | libc::SYS_mknodat | libc::SYS_symlinkat | libc::SYS_linkat, _) => {
                 Some(Creation::Exclusive)
             }
@@ -180,6 +183,8 @@ impl Memory {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Creation {
+    /// It opens the name for writing, and fails if that is free.
+    Never,
     /// Others may make the name too.
     Plain,
     Exclusive,

@@ -69,9 +69,8 @@ impl Target {
     /// Leaves the upload as it is, so that its bytes can be kept if this fails or is interrupted.
     pub async fn commit(&self, upload: &mut plait_client::Upload, occupant: Occupant) -> Result<(), Error> {
         let staged = upload.duplicate().await?;
-        match self.has_condition(occupant) {
-            true => self.session.await_tree(&self.path).await?,
-            false => self.session.refresh().await?,
+        if self.has_condition(occupant) {
+            self.session.await_own_writes().await?;
         }
         self.session.write_in_place(self.wanted(occupant), |place| self.put(staged, place, occupant)).await
     }
@@ -84,9 +83,10 @@ impl Target {
 
     /// Claims the paths of one session's targets, if all their conditions hold. If they are too many, it only tests those.
     pub async fn claim_all(session: &Session, targets: &[&Self]) -> Result<Option<Claim>, Error> {
-        session.await_tree(&Path::default()).await?;
+        session.await_own_writes().await?;
         let wanted = Vec::from_iter(targets.iter().map(|target| target.wanted(target.occupant)));
         if !Session::can_claim_at_once(&wanted) {
+            session.await_tree(&Path::default()).await?;
             for (target, &(name, purpose, _)) in targets.iter().zip(&wanted) {
                 target.check_unchanged(&session.place(name, purpose).await?)?;
             }

@@ -246,8 +246,13 @@ impl<'a> Bucket<'a> {
         write: impl FnOnce(S) -> W,
     ) -> Result<T> {
         let decide = &decide;
-        let look = |view| async move {
+        let look = |view: Reader| async move {
             let seen = self.look(&view, key).await?;
+            let is_link = seen.get(&key.path).is_some_and(|it| it.kind == Kind::Symlink);
+            if is_link && names.iter().any(|&(_, hold)| hold == Hold::Exclusive) {
+                // A condition is about the link's target, which may have any name.
+                writer.session.await_returned(&[Path::default()]).await?;
+            }
             Ok((seen.contains_key(&tombstone()), decide(view, seen).await?))
         };
         let write = |(has_tombstone, decided)| async move {

@@ -43,7 +43,6 @@ pub struct WriteSession {
     pub session: Session,
     catch_ups: Batcher<(), ()>,
     publications: Batcher<(), ()>,
-    barriers: Batcher<(), ()>,
     claims: Semaphore,
 }
 
@@ -94,17 +93,7 @@ impl From<Session> for WriteSession {
         let catch_ups = batched(&session, 1, |session, _| async move { session.depend_on_published().await });
         let publications =
             batched(&session, 8, |session, _| async move { session.publish_acknowledged().await });
-        Self {
-            session: session.awaited(),
-            catch_ups,
-            publications,
-            barriers: batched(
-                &session,
-                1,
-                |session, _| async move { session.await_tree(&Path::default()).await },
-            ),
-            claims: Semaphore::new(MOST_CLAIMED),
-        }
+        Self { session: session.awaited(), catch_ups, publications, claims: Semaphore::new(MOST_CLAIMED) }
     }
 }
 
@@ -128,7 +117,7 @@ impl WriteSession {
     }
 
     /// Makes a `write` that depends on a `look`, under a claim of `names`, and publishes it. The look has all that the site
-    /// has published. Unless it only shares the names, it also has every write that had returned there.
+    /// has published, and every write at those names that had returned there.
     pub async fn change<S, T, L, W>(
         &self,
         names: &[(Path, Hold)],
@@ -141,9 +130,6 @@ impl WriteSession {
     {
         let locks: usize = names.iter().map(|(name, _)| 1 + ancestors(name.as_bytes()).count()).sum();
         let _turn = self.claims.acquire_many(locks as u32).await.expect("nothing closes it");
-        if names.iter().any(|&(_, hold)| hold != Hold::Shared) {
-            self.barriers.call(()).await?;
-        }
         let (unmet, look) = (&Mutex::new(None), &look);
         let caught_up = |view| async move {
             self.catch_up().await?;

@@ -84,7 +84,6 @@ impl Command {
                     let commit = async |place: Place| {
                         staged.commit(&place.path, Write::Put(place.narrow(attrs))).await?.await
                     };
-                    session.refresh().await?;
                     Ok(session.write_in_place((name.as_bytes(), Purpose::File, Hold::Shared), commit).await?)
                 };
                 source.writing.run_with_claims(config, &source.remote.container, put).await
@@ -172,7 +171,7 @@ impl Log<'_> {
         let meta: BTreeMap<_, _> = meta.into_iter().map(|(key, value)| (key, Some(value))).collect();
         // An append creates a file that all may read.
         let private = self.attrs.mode.filter(|mode| mode & 0o044 != 0o044).map(|mode| mode & 0o044 | 0o600);
-        futures::try_join!(staged.settle(), session.refresh())?;
+        staged.settle().await?;
         let commit = async |Place { path, stat, .. }| {
             if stat.is_none() && private.is_some() {
                 session.append(&path, "").await?;

@@ -17,7 +17,7 @@ use plait_protocol::wire::locks::{Grant, LockKey, LockKind, LockResult, Span};
 use plait_protocol::{Error, Now};
 
 use super::trees::{Share, Whole};
-use super::{are_covered, contended, lock_result};
+use super::{Marks, are_covered, contended, lock_result};
 use crate::port::{Machine, unexpected};
 use crate::read_leases::Recalled;
 use crate::{Reader, Result, Session};
@@ -38,6 +38,10 @@ impl Wants {
     pub fn name(mut self, path: &Path, span: Span) -> Self {
         self.0.insert((path.clone(), LockKind::Name), span);
         self.above(path)
+    }
+
+    pub fn names(&self) -> Vec<Path> {
+        self.0.keys().filter(|(_, kind)| *kind == LockKind::Name).map(|(path, _)| path.clone()).collect()
     }
 
     /// Keeps every name below `dir` as it is.
@@ -218,6 +222,12 @@ impl Claim {
         self
     }
 
+    /// Takes in a cut that its holder's look must cover too. `marks` are from before the claim.
+    pub(super) fn needs(&mut self, cut: CutName, marks: &Marks) {
+        self.enough.push(cut);
+        self.is_news |= !marks.cover(&[cut]);
+    }
+
     pub(crate) fn is_covered_by(&self, marks: &[CutName]) -> bool {
         !marks.is_empty() && are_covered(&self.enough, marks)
     }
@@ -291,7 +301,6 @@ impl Session {
     pub async fn claim(&self, path: impl AsRef<[u8]>) -> Result<Claim> {
         let path = &Path::file(path)?;
         self.check_writable()?;
-        self.await_acknowledged(path).await?;
         Ok(self.claim_vacant(path, Span::whole(true)).await?.for_writes_to(self, path))
     }
 

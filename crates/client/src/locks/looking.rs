@@ -1,5 +1,7 @@
 //! A write that depends on a look makes that look under its claim.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use plait_model::Path;
 use plait_protocol::Error;
 use plait_protocol::wire::locks::Span;
@@ -39,12 +41,11 @@ fn wants_of(names: &[(Path, Hold)]) -> Wants {
 }
 
 impl Session {
-    /// Claims all of `names`, and gives what `look` finds at one view with all that their earlier holders wrote. It may run
-    /// several times, and must read only through the reader that it is given.
+    /// Claims all of `names`, and gives what `look` finds at one view with all that their earlier holders wrote, and
+    /// every write at those names that had returned. It may run several times, and must read only through the reader that it is given.
     ///
     /// [`Error::Exists`] from `look` ends the wait for the claim, so that a crowd of losers need not take turns. Any other
-    /// error counts only from such a view. Plain writes claim nothing: to count those that have returned, call
-    /// [`Self::await_tree`] first.
+    /// error counts only from such a view.
     pub async fn claim_and_look<T, F: Future<Output = Result<T>>>(
         &self,
         names: &[(Path, Hold)],
@@ -65,13 +66,13 @@ impl Session {
     }
 
     /// Likewise, for a caller that looks by itself. [`Claim::is_news`] tells whether a look beside this was late enough.
-    /// A name that is held exclusively needs a later look, which has the plain writes that had returned.
     pub async fn claim_without_look(&self, names: &[(Path, Hold)]) -> Result<Claim> {
         self.check_writable()?;
-        if let Some((name, _)) = names.iter().find(|(_, hold)| *hold == Hold::Exclusive) {
-            self.await_acknowledged(name).await?;
-        }
-        let claim = self.acquire(wants_of(names), self.1.timeout).await?;
+        let (wants, marks) = (wants_of(names), self.marks());
+        let paths = wants.names();
+        let (mut claim, cut) =
+            futures::try_join!(self.acquire(wants, self.1.timeout), self.await_returned(&paths))?;
+        claim.needs(cut, &marks);
         Ok(names.iter().fold(claim, |claim, (name, _)| claim.for_writes_to(self, name)))
     }
 
@@ -82,8 +83,13 @@ impl Session {
     ) -> Result<(Claim, T)> {
         self.check_writable()?;
         // The look does not wait for the grant, since its cut is nearly always late enough.
+        let (names, has_asked) = (wants.names(), AtomicBool::new(false));
         let beside = || async {
-            match self.latest().noting_views(&look).await {
+            let looked = match has_asked.swap(true, Relaxed) {
+                false => self.look_at_present(&names, &look).await?,
+                true => self.latest().noting_views(&look).await,
+            };
+            match looked {
                 (Err(error @ Error::Exists(_)), _) => Err(error),
                 looked => Ok(looked),
             }

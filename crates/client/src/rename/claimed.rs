@@ -87,7 +87,7 @@ impl Rename {
         session.check_writable()?;
         let (from, to) = (Path::file(from)?, Path::file(to)?);
         if rules.is_exclusive && !rules.is_dir {
-            session.await_acknowledged(&to).await?;
+            session.await_returned(std::slice::from_ref(&to)).await?;
         }
         let mut rename = Self {
             session: session.clone(),

@@ -37,6 +37,7 @@ pub fn of_call(call: &Call) -> Need {
         )) => Need::Read,
         Call::Usage
         | Call::Elsewhere
+        | Call::Returned(_)
         | Call::Lock(LockCall::Check(_) | LockCall::Test(..) | LockCall::Look(..) | LockCall::Pause(_)) => {
             Need::Read
         }

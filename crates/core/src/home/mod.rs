@@ -7,6 +7,7 @@ mod gathering;
 mod lost_sessions;
 mod newcomers;
 mod opening;
+mod present;
 mod read;
 mod referrals;
 mod write;
@@ -30,6 +31,7 @@ use self::gathering::Gatherings;
 use self::lost_sessions::LostSessions;
 use self::newcomers::Newcomers;
 use self::opening::Openings;
+use self::present::Present;
 pub use self::read::fast_path::{FastPath, Local, Passed, Taken, Unfinished};
 use self::read::reading::Reading;
 pub use self::read::reading::cost_of_sending;
@@ -66,6 +68,7 @@ pub struct Home {
     pub reads: Reads,
     cutter_calls: CutterCalls,
     gatherings: Gatherings,
+    present: Present,
     pub doubts: Doubts,
     inventories: Inventories,
     pub surveyor: Surveyor,
@@ -89,6 +92,7 @@ impl Home {
             reads,
             cutter_calls,
             gatherings: Gatherings::default(),
+            present: Present::default(),
             doubts: Doubts::new(cx),
             inventories: Inventories::default(),
             surveyor: Surveyor::default(),
@@ -109,6 +113,7 @@ impl Home {
             || self.reads.is_congested(conn)
             || self.cutter_calls.is_congested(conn)
             || self.gatherings.is_congested(conn)
+            || self.present.is_congested(conn)
             || self.locks.is_congested(conn)
             || self.lost_sessions.detains(conn)
     }
@@ -149,6 +154,7 @@ impl Home {
         self.reads.cancel(callers.clone());
         self.locks.cancel(callers.clone());
         self.gatherings.cancel(callers.clone());
+        self.present.cancel(callers.clone());
         self.proxies.cancel(callers.clone());
         self.inventories.cancel(callers.clone());
         self.cutter_calls.cancel(callers);
@@ -257,6 +263,9 @@ impl Home {
                 read_barrier.awaits_held = matches!(call, Call::Gather);
                 self.gatherings.begin(cx, caller, basis, read_barrier)
             }
+            Call::Returned(paths) => {
+                self.present.begin(cx, voter, (caller, *session, container), basis, &paths)
+            }
             Call::Lock(call) => {
                 self.locks.call(cx, voter, &(*session, container.clone()), caller, basis, call)
             }
@@ -318,7 +327,11 @@ impl Home {
                 self.proxies.receive(cx, from, &answer);
                 self.inventories.receive(from, &answer);
                 self.gatherings.receive(cx, from, &answer);
+                self.present.rounded_up(cx, from, &answer);
                 self.locks.rounded_up(cx, from, &answer);
+            }
+            Message::Unpublished(message) => {
+                self.present.receive(cx, (&self.writes.unpublished, self.writes.lanes()), from, message)
             }
             Message::Locks(message) => self.locks.receive(cx, from, message),
             Message::Status(id, status) => self.cutter_calls.got_status(cx, id, &status),
@@ -342,6 +355,7 @@ impl Home {
         }
         self.reads.advance(cx, voter, primaries);
         self.gatherings.advance(cx, voter);
+        self.present.advance(cx, voter);
         self.doubts.advance(cx, voter);
         self.cutter_calls.advance(cx, voter);
     }
@@ -380,7 +394,8 @@ impl Home {
             turns.into_iter().for_each(|turn| self.submit(cx, conn, turn));
         }
         let reads = self.reads.all().filter_map(|read| Some((read.caller.0, read.floor()?, read.since)));
-        let calls = reads.chain(self.gatherings.waiting()).chain(self.locks.waiting());
+        let calls =
+            reads.chain(self.gatherings.waiting()).chain(self.locks.waiting()).chain(self.present.waiting());
         for conn in self.lost_sessions.review(cx, voter, calls) {
             self.disconnected(conn);
         }

@@ -21,6 +21,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::closing::{Closing, InFlight, Urgency};
 use super::outlooks::Outlooks;
+use super::written::Written;
 use crate::state::context::Context;
 use crate::state::io::ConnId;
 
@@ -97,6 +98,7 @@ pub struct Ack {
     pub staged: Vec<(Seq, Piece)>,
     /// The prepared floor must still allow it.
     pub claim: Claim,
+    pub written: Written,
 }
 
 /// What an operation needs of the floor, and the form of that which goes into its batch.
@@ -308,6 +310,7 @@ impl Author {
                     urgency: Urgency::None,
                     staged: Vec::new(),
                     claim: Claim::default(),
+                    written: Written::new(log.session, &container),
                 },
                 session,
                 container,
@@ -328,6 +331,8 @@ impl Author {
         chunk.deps.merge(op.deps);
         chunk.ack.claim.merge(&claims.exact);
         chunk.stated.merge(&claims.stated);
+        records.iter().for_each(|(path, ..)| chunk.ack.written.add(&chunk.container, path));
+        chunk.ack.written.may_wait_for_another_site |= op.is_early || op.snapshot || log.has_unchecked;
         if chunk.records.is_empty() {
             chunk.records = records
         } else {

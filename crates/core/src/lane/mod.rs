@@ -20,3 +20,4 @@ pub mod terms;
 mod times;
 mod tracker;
 pub mod unheard;
+pub mod written;

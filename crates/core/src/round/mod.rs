@@ -4,7 +4,7 @@ pub mod absences;
 pub mod arbiter;
 pub mod directory_requests;
 pub mod echoes;
-mod probes;
+pub mod probes;
 pub mod relay;
 pub mod topologies;
 pub mod voter;

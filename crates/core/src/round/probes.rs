@@ -75,10 +75,17 @@ fn is_fit(cx: &Context, node: NodeId) -> bool {
     cx.directory().is_up(node) && cx.directory().standing(node) == Standing::Fit
 }
 
-/// The node that asks the site for this one. The first nodes have the replicas, and the last ones pass on feeds and rounds.
-fn agent(cx: &Context) -> NodeId {
-    let middle = || cx.members().skip(cx.majority()).find(|&node| is_fit(cx, node));
+/// The node that asks the site for this one, or another for each further `job`. The first nodes have the replicas, and the
+/// last ones pass on feeds and rounds.
+pub fn agent(cx: &Context, job: usize) -> NodeId {
+    let middle = || cx.members().skip(cx.majority()).filter(|&node| is_fit(cx, node)).take(job + 1).last();
     cx.members().nth(ALONE_UP_TO).and_then(|_| middle()).unwrap_or(cx.me())
+}
+
+/// How long an agent sets aside for an inquiry that asks or serves so many `others`.
+pub fn gap(cx: &Context, others: usize) -> Duration {
+    let gap = (GAP_EACH * others as u32).min(cx.pace().heartbeat / 4);
+    if is_large(cx) { gap.max(LEAST_GAP) } else { gap }
 }
 
 /// Whom to ask, so that no node counts twice. A large site has groups, of which a few may be slow.
@@ -101,7 +108,7 @@ impl Probes {
     pub fn begin(&mut self, cx: &mut Context, ticket: Ticket) {
         let (id, topology) = (cx.next_id(), cx.topology_stamp());
         self.own = Some(Own { id, ticket, topology, since: cx.now(), newest: None });
-        send(cx, agent(cx), Demand::Probe { id, topology, of: Probed::Site });
+        send(cx, agent(cx, 0), Demand::Probe { id, topology, of: Probed::Site });
     }
 
     /// A cut that is stored and not yet published is given a moment. Its cutter may have died.
@@ -178,8 +185,7 @@ impl Probes {
         let (askers, asked) = (Vec::from_iter(std::mem::take(&mut self.queued)), divide(cx));
         let others =
             askers.iter().map(|it| it.0).chain(asked.iter().map(|it| it.0)).filter(|&it| it != cx.me());
-        let gap = (GAP_EACH * others.count() as u32).min(cx.pace().heartbeat / 4);
-        self.pacer.book(cx.now(), if is_large(cx) { gap.max(LEAST_GAP) } else { gap });
+        self.pacer.book(cx.now(), gap(cx, others.count()));
         self.inquire(cx, askers, asked, cx.majority());
     }
 }

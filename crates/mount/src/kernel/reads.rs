@@ -8,6 +8,7 @@ use rustix::fs::OFlags;
 use tokio::sync::OwnedMutexGuard;
 
 use super::{Kernel, open_flags};
+use crate::caller::Creation;
 use crate::replies::Answer;
 use crate::volume::{Keep, Node, OpenDir, SAFE_COUNT};
 
@@ -43,6 +44,9 @@ impl Kernel {
             } else {
                 None
             };
+            // No plain write recalls a lease, and one may have made the file that is to be opened.
+            let leased = leased
+                .filter(|(node, _)| node.is_some() || syscalls.creates(thread) != Some(Creation::Never));
             let (node, keep, is_at_rest) = match leased {
                 Some((node, keep)) => {
                     let is_at_rest = node.as_ref().is_some_and(|node| volume.is_closed_file(node));

@@ -48,7 +48,7 @@ impl<W> Calling<W> {
         match &self.call {
             Call::Read { at, .. } | Call::ReadEarly { at, .. } => matches!(at, At::Latest | At::Pinned(_)),
             Call::Lock(call) => !matches!(call, LockCall::ReadLease(LeaseCall::Listen)),
-            Call::Time { .. } => true,
+            Call::Time { .. } | Call::Returned(_) => true,
             _ => false,
         }
     }

@@ -16,6 +16,7 @@ impl<W> Calling<W> {
             Call::Flush { .. } => "another site to confirm the writes",
             Call::Lock(_) => "a majority's word on a lock",
             Call::Gather | Call::GatherUnheld => "the site to publish all that it has acknowledged",
+            Call::Returned(_) => "the site to show the writes that had returned",
             _ => "an answer from the site",
         }
     }

@@ -338,6 +338,10 @@ pub enum Call {
     Usage,
     /// Like [`Self::Gather`], but for the logs that are held back. So it never waits for another site.
     GatherUnheld,
+    /// Answered at a published cut with all that the site has shown, and with every write at, above or below these paths
+    /// that it has acknowledged to another session, as far as the nodes that are up know. It does not wait for a log that
+    /// is held back for another site.
+    Returned(Vec<Path>),
     /// What each node of a site holds.
     Inventory {
         site: SiteId,

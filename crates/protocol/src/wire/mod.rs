@@ -14,6 +14,7 @@ pub mod round;
 pub mod side;
 pub mod sweep;
 pub mod tails;
+pub mod unpublished;
 pub mod wan;
 
 use plait_model::topology::ZoneId;

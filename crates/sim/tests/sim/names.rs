@@ -2,6 +2,7 @@
 
 mod commits;
 mod looks;
+mod present;
 
 use futures::future::join;
 use plait_client::Error;

@@ -19,6 +19,7 @@ use super::uploads::Uploads;
 use super::writer::{Judged, Writer};
 use crate::floor::Borrowers;
 use crate::home::clock::RECENT;
+use crate::home::present::Names;
 use crate::lane::author::{Ack, Author, Log};
 use crate::lane::primary::{Primaries, Primary};
 use crate::round::voter::Voter;
@@ -53,6 +54,7 @@ pub struct Writes {
     modest_rate: f64,
     uploads: Uploads,
     clearings: Clearings,
+    pub unpublished: Names,
 }
 
 fn begin_lane(cx: &mut Context, primaries: &mut Primaries, bulk: bool) -> Author {
@@ -76,6 +78,7 @@ impl Writes {
             modest_rate: 0.0,
             uploads: Uploads::default(),
             clearings: Clearings::default(),
+            unpublished: Names::default(),
         }
     }
 
@@ -272,7 +275,8 @@ impl Writes {
                 }
                 !writer.is_dismissed
             });
-            for Ack { conn, seq, position, mut staged, .. } in acks {
+            for Ack { conn, seq, position, mut staged, written, .. } in acks {
+                self.unpublished.note(position, written);
                 if let Some(writer) = self.writers.get_mut(&conn).filter(|writer| !writer.is_dismissed) {
                     writer.acknowledge(cx.now(), seq, position);
                     writer.puts.acknowledge(seq, &mut staged);
@@ -292,6 +296,7 @@ impl Writes {
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.waiting_since = voter.site_is_waiting(cx).then(|| self.waiting_since.unwrap_or(cx.now()));
         self.uploads.tick(cx, self.has_waited(cx.now()));
+        self.unpublished.prune(cx, voter);
         if std::mem::take(&mut self.holding_back) {
             let still = self.lanes().map(|lane| cx.pressure().holds_back(cx.now(), lane));
             for writer in self.writers.values_mut() {

@@ -127,7 +127,7 @@ impl Volume {
     async fn claim_at_site(&self, path: &Path, creation: Creation) -> plait_client::Result<Claim> {
         let asked = self.now();
         let claim = match creation {
-            Creation::Plain => self.session.claim_loosely(path).await,
+            Creation::Never | Creation::Plain => self.session.claim_loosely(path).await,
             Creation::Exclusive => self.session.claim(path).await,
         };
         let cache = &mut self.state.lock().cache;

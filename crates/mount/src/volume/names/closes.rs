@@ -89,7 +89,7 @@ impl Volume {
     }
 
     /// Comes before a change to the file at `path`. That would be void if a put had replaced the file, and no put
-    /// recalls a lease or tells a voter group. So this also finds all that is published.
+    /// recalls a lease or tells a voter group. So this also finds every write there that has returned.
     pub(in crate::volume) async fn catch_up_to_change(&self, path: &Path) -> Result<()> {
         if !self.names.is_close_to_open() || path.is_root() {
             return Ok(());
@@ -98,7 +98,7 @@ impl Volume {
             self.state.lock().cache.doubt(path);
             self.look(path, |_, _| ())
         };
-        let looking = async { self.session.refreshed(look).await.map_err(errno)? };
+        let looking = async { self.session.at_present(path, look).await.map_err(errno)? };
         futures::try_join!(self.catch_up_unless_leased(path, async {}), Box::pin(looking)).map(drop)
     }
 

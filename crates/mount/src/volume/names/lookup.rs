@@ -40,7 +40,10 @@ impl Volume {
             self.catch_up_above(&path).await?;
             futures::join!(self.claim_ahead(&path, Creation::Exclusive), look()).0
         };
-        if !is_settled {
+        if creates == Some(Creation::Never) {
+            self.catch_up_to_change(&path).await?;
+            self.child(parent, name, AccessFlags::X_OK).await?;
+        } else if !is_settled {
             let holds = creates == Some(Creation::Plain) && self.names.is_close_to_open();
             let holding = OptionFuture::from(holds.then(|| self.claim_ahead(&path, Creation::Plain)));
             self.catch_up_unless_leased(&path, futures::future::join(look(), holding)).await?;
