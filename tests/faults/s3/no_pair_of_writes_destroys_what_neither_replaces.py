@@ -1,10 +1,13 @@
+# also: in-turn file
+# also: in-turn dir
 # also: at-once
 # also: partition
-# also: at-once unknowable; xfail sometimes
+# also: at-once marked; xfail sometimes
+# also: partition marked; xfail
 """Makes every pair of writing calls, through every interface, on a name that is vacant, a file or a directory:
-in turn, at once at one site, or at two sites in a partition. In some order of the calls that succeeded, all
-confirmed bytes must be there that no later call meant to replace. The pairs in which one call cannot know of
-the other are tried apart, with the argument `unknowable`."""
+in turn with nothing between them (one state a run), at once at one site, or at two sites in a partition. In some order of the calls
+that succeeded, all confirmed bytes must be there that no later call meant to replace. The pairs that are known to
+lose bytes are tried apart, with the argument `marked`."""
 
 import contextlib
 import itertools
@@ -23,6 +26,7 @@ from botocore.exceptions import ClientError
 from rig import TMP, at, check, config, dev, mount, run, up, verdict
 
 MODE = (sys.argv[1:] or ["in-turn"])[0]
+STATES = (sys.argv[2:] or ["vacant"]) if MODE == "in-turn" else ["vacant", "file", "dir"]
 OLD, FIRST, SECOND = b"<old>", b"<1st>", b"<2nd>"
 # What each kind of call means to do, and where it can succeed.
 KINDS = {
@@ -96,20 +100,33 @@ CALLS = {
     ("rmdir", "mount"): lambda c: os.rmdir(c.path),
     ("rmdir and put", "Python"): lambda c: (c.session.delete(c.name), c.session.put(c.name, c.data)),
 }
-CLAIM_NOTHING = {
-    ("replace", "Python"),
-    ("append", "Python"),
-    ("append", "mount"),
-    ("rmdir and put", "Python"),
+
+# The pairs that are known to lose bytes: any call of one list with any of the other, in either order.
+AFTER_A_LOOK = """create: S3, create: Python, create: fsspec, create: mount, replace old: S3, replace old: fsspec,
+set metadata: S3"""
+ASK_NOBODY = "replace: Python, append: Python, append: mount, rmdir and put: Python"
+OTHER_WRITES = """replace: S3, replace: S3 parts, replace: S3 copy, replace: Python rename, replace: fsspec,
+replace: command, replace: mount, append: command, create: S3, create: Python, create: fsspec, create: mount,
+replace old: S3, replace old: fsspec"""
+# As on a local disk, a file that is deleted while it is open takes its writes along.
+DELETED_WHILE_OPEN = ("delete old: S3", "append: mount")
+MARKED = {
+    "in-turn": [],
+    "at-once": [(AFTER_A_LOOK, ASK_NOBODY), DELETED_WHILE_OPEN],
+    "partition": [(AFTER_A_LOOK, ASK_NOBODY), (AFTER_A_LOOK, OTHER_WRITES), DELETED_WHILE_OPEN],
 }
 
 
-def cannot_know(looker, writer):
-    """No look finds a write that asks nobody and is still under way, or one at a site that is cut off."""
-    if MODE != "in-turn" and (looker[0], writer) == ("delete old", ("append", "mount")):
-        return True  # As on a local disk, a file that is deleted while it is open takes its writes along.
-    is_unseen = MODE == "partition" or (MODE == "at-once" and writer in CLAIM_NOTHING)
-    return looker[0] in PUT_AFTER_A_LOOK and writer[0] in GIVE_BYTES and is_unseen
+def named(text):
+    calls = [tuple(name.strip().split(": ")) for name in text.split(",")]
+    assert set(calls) <= set(CALLS), text
+    return calls
+
+
+def is_marked(one, other):
+    return any(
+        {one, other} == set(it) for lists in MARKED[MODE] for it in itertools.product(*map(named, lists))
+    )
 
 
 def is_tried(state, one, other):
@@ -117,7 +134,7 @@ def is_tried(state, one, other):
     is_of_use = {"in-turn": may_succeed[0], "at-once": any(may_succeed) and one <= other}.get(
         MODE, all(may_succeed)
     )
-    return is_of_use and (cannot_know(one, other) or cannot_know(other, one)) == ("unknowable" in sys.argv)
+    return is_of_use and is_marked(one, other) == ("marked" in sys.argv)
 
 
 def user(site, data):
@@ -139,6 +156,8 @@ def prepare(who, name, call):
     key = {"Bucket": "bkt", "Key": name}
     c = SimpleNamespace(**vars(who), name=name, key=key, folder={**key, "Key": f"{name}/"}, url=f"bkt/{name}")
     c.path, c.spare = who.top / name, f"{name}.{users.index(who)}"
+    if call[1] == "mount":
+        os.path.lexists(c.path)  # The mount remembers what it has found.
     if call == ("replace old", "fsspec"):
         with contextlib.suppress(OSError):
             c.opened = who.fs.open(c.url, "r+b")
@@ -182,13 +201,17 @@ def make(calls):
         return list(both.map(lambda call: call(), calls))
 
 
+def try_pair(name):
+    return make([prepare(users[k], name, trials[name][1 + k]) for k in (0, 1)])
+
+
 warnings.simplefilter("ignore")
 sites = ["arden", "brisk" if MODE == "partition" else "arden"]
 up("--s3", sites=",".join(sorted(set(sites))), nodes=3)
 (TMP / "empty").mkdir()
 client().create_bucket(Bucket="bkt")
 users = [user(*it) for it in zip(sites, (FIRST, SECOND), strict=True)]
-tried = [it for it in itertools.product(("vacant", "file", "dir"), CALLS, CALLS) if is_tried(*it)]
+tried = [it for it in itertools.product(STATES, CALLS, CALLS) if is_tried(*it)]
 trials = {f"{number}/n": trial for number, trial in enumerate(tried)}
 setter = users[0].session
 setter.put_many((f"{name}.{k}", who.data) for name in trials for k, who in enumerate(users))
@@ -199,9 +222,8 @@ with ThreadPoolExecutor(6) as pool:
     show_everywhere()
     if MODE == "partition":
         dev("partition", "brisk")
-    outcomes = list(
-        pool.map(lambda name: make([prepare(users[k], name, trials[name][1 + k]) for k in (0, 1)]), trials)
-    )
+    # In turn, another trial's calls would bring the second caller's view up to date.
+    outcomes = list((map if MODE == "in-turn" else pool.map)(try_pair, trials))
     if MODE == "partition":
         dev("heal")
     show_everywhere()
@@ -215,6 +237,7 @@ for (state, *calls), outcome, content in zip(trials.values(), outcomes, contents
     if not any(owed(state, order) <= there for order in [done] + [done[::-1]] * (MODE != "in-turn")):
         losses.append(f"{state}: {calls[0]} and {calls[1]} succeeded {outcome}, and left {content}")
 print(*losses, sep="\n")
-assert "unknowable" in sys.argv or succeeded == set(CALLS), f"never succeeded: {set(CALLS) - succeeded}"
+never = {call for call in CALLS if set(KINDS[call[0]]) & set(STATES)} - succeeded
+assert "marked" in sys.argv or not never, f"never succeeded: {never}"
 check("pairs that lost confirmed bytes", not losses, f"{len(losses)} of {len(trials)}")
 verdict("bytes to go only under a call that means to replace them")
