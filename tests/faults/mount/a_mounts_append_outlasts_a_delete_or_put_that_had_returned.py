@@ -49,5 +49,9 @@ for folder, (opener, write) in enumerate(trials):
         errors += filter(None, [attempt(lambda: append(OPENERS[opener](name)))])
     session.wait_for(session.site_token())
     wrong = [data for data in session.get_many(names) if data != left + b"<2nd>"]
-    check(f"wrong files after {write} and {opener}", not wrong + errors, f"{len(wrong)} {wrong[:1]} {errors[:1]}")
+    check(
+        f"wrong files after {write} and {opener}",
+        not wrong + errors,
+        f"{len(wrong)} {wrong[:1]} {errors[:1]}",
+    )
 verdict("each closed append to follow the write before it")
