@@ -21,6 +21,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [A repair's window follows the queues that it causes](repair-pacing.md)
 - [A repeated copy compares checksums that the index already has](repeated-copies.md)
 - [A restart beside a dead node](restarts-beside-a-dead-node.md)
+- [A site has one present](one-present.md)
 - [A site that cannot know its past waits](waiting-after-a-restart.md)
 - [A site that is behind adopts another's cut](adopting-cuts.md)
 - [A write must not take effect long after its job has gone](stale-writes.md)

@@ -1,0 +1,36 @@
+# A site has one present
+
+## The problem
+
+Each interface had its own idea of what had already happened. A mount asked a name's voters, which know only what mounts and claims have told them. S3, fsspec and new sessions asked for the
+published cut, which lacks what is only acknowledged. Conditions took a read barrier, which waits for all that anyone has written. So a mount's closed append was
+[void](bugs/mount/a_mounts_append_outlasts_a_delete_or_put_that_had_returned.md) in 95 to 100 tries of 100 after a `put` that had returned.
+
+## The options
+
+| Option | Result |
+| --- | --- |
+| Plain writes tell the name's voters | Not built. It adds a round trip to each write of the peak. |
+| A read barrier for every open | It was the rule for exclusive creation. It waits until the mount's own previous file is published: 2.0 of the 5.0 ms for a file of `tar`, and up to 120 ms at a large, busy site. Each call asks every node. |
+| Ask every node about the name, for each call | A prototype took `untar` from 9.5 to 5.2 s, and a file beside 3,000 writes a second from 8.2 to 2.9 ms. It forgot names by a timer, and knew nothing of restarts. At 170 nodes each open would cost 340 messages. |
+| The same through one agent, for all callers at the time | Chosen. |
+
+## The design
+
+A node keeps a hash for each path that it has acknowledged a write to, and for the directories above, until its own published cut has that write. Its answer names that cut, so what it has
+forgotten is covered. A home node has one question under way, and an agent joins those of all homes, at the pace of [probes](cuts-on-demand.md). The caller waits for a later cut only if another session's write is found.
+
+A process can speak only for its own lanes. So each answer also lists the copies that the node holds of the site's other lanes beyond its cut. If one of those has no author among the answers,
+as just after a death or a restart, the callers share a lenient read barrier. That makes the question exactly as strong as the barrier, and a node that has long been dead costs nothing.
+
+## Wrong guesses
+
+- A node would need a barrier at its start, and then say that it knows all. That misses a node which is listed as down and still acknowledges beside a partner. The copies cover both.
+- Each question would need a probe beside it, for other sites' writes that some node has shown. The answers' cuts say the same.
+- A write can be forgotten once the cut passes its offset. Its log may still be held back for the session's earlier writes in another lane, so it stays unless that log may wait for another site.
+
+## What it does not cover
+
+- A write that two silent machines hold, as with every lenient barrier.
+- An early session's write that waits for another site.
+- A mount that may not trace its caller answers an open without `O_CREAT` from its lease. It can then give `ENOENT` for a file that a plain write has just made. Nothing is lost.
