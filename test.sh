@@ -11,6 +11,7 @@ cd "$(dirname "$0")"
 # Phases run side by side. Each has a log here, which is printed when the phase ends.
 logs=$PWD/target/test-logs
 declare -A running
+only= pytest=pytest memory=
 
 clock() {
     printf '%d:%02d' $(($1 / 60)) $(($1 % 60))
@@ -53,7 +54,7 @@ report() {
     printf '\n== Phases\n'
     sort --numeric-sort "$logs/times"
     if [ ! -s "$logs/failed" ]; then
-        rm -rf "${memory:-}"
+        rm -rf "$memory"
         echo "All checks passed in $(clock $SECONDS)."
         exit 0
     fi
@@ -63,7 +64,7 @@ report() {
         sed -nE 's/^(FAILED|ERROR) (tests\/.*)/    \2/p; s/^ +(FAIL|TIMEOUT|SIG[A-Z]+) \[[^]]*\] +(\([^)]*\) )?/    /p' \
             "$logs/$name.log" | cut -c -200 | sort --unique
     done <"$logs/failed"
-    [ -z "${memory:-}" ] || echo "The nodes' logs are in $memory."
+    [ -z "$memory" ] || echo "The nodes' logs are in $memory."
     exit 1
 }
 
@@ -177,11 +178,11 @@ new_pool() {
 
 # $1 workers run the tests with the marks $2.
 run_pytest() {
-    "${pytest:-pytest}" --numprocesses "$1" --maxschedchunk 1 --durations 10 -m "($2) ${only:-}" "${@:3}"
+    "$pytest" --numprocesses "$1" --maxschedchunk 1 --durations 10 -m "($2) $only" "${@:3}"
 }
 
 in_memory() {
-    [ -z "${memory:-}" ] || export TMPDIR=$memory
+    [ -z "$memory" ] || export TMPDIR=$memory
     "$@"
 }
 
