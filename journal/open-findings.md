@@ -34,7 +34,6 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 - A batch from before 0.10.0 stays listed as missing if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
 - By reading, an older Linux can hang a mount that is killed while it drops pages, or [a name behind `/dev/fd/N`](dropping-names.md), until `umount -f`. Linux 7.3 did not for a name.
 - On 498 machines, a long run fell 45 s behind, and in another a reader stayed behind after a node was paused. [Neither is traced](the-peak.md#0120).
-- `test_a_void_write_outlasts_the_window_until_it_is_dismissed[rewritten]` failed in 4 of 52 runs under load. In the one that was traced, `freed_bytes` was 1,972 short, though the site held under 10 KiB.
 - In overload, visibility takes [nearly twice as long](cost-of-one-seal.md) as in 0.8.0. Nine nodes on one machine [ship no more than about 0.9 GB a second](moving-a-lane.md#overload), for a reason that is not known.
 - A mount once took 100 s to end after a lazy unmount. Four more runs did not show it.
 - While a site is silent, flushes fail if no holder in reach has bytes that the cut shows, until it returns, or is retired and they are declared lost.

@@ -12,7 +12,7 @@ import pytest
 from conftest import running
 from harness import eventually, noise, run
 from mounts import mounted
-from test_lost import apart, freed
+from test_lost import apart, await_freeing, freed
 
 SITES = ("arden", "brisk")
 
@@ -40,9 +40,10 @@ def await_a_sweep(cluster):
     """Returns once both sites have freed what a container without history has deleted since."""
     before = {site: freed(cluster, site) for site in SITES}
     with cluster.connect("arden", "scratch") as session:
-        session.put("f", noise(4 << 20, 1))
+        session.put("f", data := os.urandom(4 << 20))
         session.delete("f")
-    eventually(lambda: all(freed(cluster, site) >= at + (8 << 20) for site, at in before.items()), "freeing")
+    for site, since in before.items():
+        await_freeing(cluster, site, since, data)
 
 
 def tree(session):
@@ -240,13 +241,13 @@ def test_a_restore_spares_a_file_that_is_made_meanwhile(cluster, container):
 
 def test_an_administrator_clears_one_path(cluster, container):
     with cluster.connect("arden", container) as session:
-        session.put_many({"d/secret/f": noise(8 << 20), "d/other/f": b"kept"})
+        session.put_many({"d/secret/f": (data := noise(8 << 20, container)), "d/other/f": b"kept"})
         then = now()
         session.delete("d", recursive=True)
         await_a_sweep(cluster)
         before = freed(cluster, "brisk")
         run("admin", "clear-history", cluster.dir, f"{container}/d/secret", "--yes")
-        eventually(lambda: freed(cluster, "brisk") >= before + (16 << 20), "freeing")
+        await_freeing(cluster, "brisk", before, data)
         eventually(lambda: session.history("d/secret") == [])
         for path in ("d/secret/f", "d"):
             with pytest.raises(plait.ExpiredError, match="was cleared"):
@@ -258,10 +259,10 @@ def test_an_administrator_clears_one_path(cluster, container):
 def test_history_ends_with_its_length(cluster, container):
     run("admin", "history", cluster.dir, container, "3s")
     with cluster.connect("arden", container) as session:
-        session.put("f", noise(8 << 20))
+        session.put("f", data := noise(8 << 20, container))
         then, before, began = now(), freed(cluster, "brisk"), time.monotonic()
         session.delete("f")
-    eventually(lambda: freed(cluster, "brisk") >= before + (16 << 20), "freeing")
+    await_freeing(cluster, "brisk", before, data)
     assert time.monotonic() - began > 4
     assert b"goes back only to" in cluster.run("brisk", "restore", container, "--at", then, code=1).stderr
     run("admin", "history", cluster.dir, container, "default")

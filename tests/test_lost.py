@@ -26,13 +26,30 @@ def freed(cluster, site):
     return sum(node["freed_bytes"] for node in cluster.status(site)["nodes"])
 
 
+def is_stored(cluster, site, data):
+    """Whether the site's lanes have any of the samples of these random bytes."""
+    samples = [data[at : at + 32] for at in [*range(0, len(data), 64 << 10), len(data) - 32]]
+    try:
+        files = [it.read_bytes() for it in cluster.dir.glob(f"{site}-*/data/lanes/**/*") if it.is_file()]
+    except FileNotFoundError:
+        return is_stored(cluster, site, data)
+    return any(sample in file for file in files for sample in samples)
+
+
+def await_freeing(cluster, site, since, data):
+    """The count of freed bytes is net of the few KiB that a pack's index takes, so the disks decide."""
+    eventually(lambda: freed(cluster, site) > since + 2 * len(data) - (16 << 10), "the count of freed bytes")
+    eventually(lambda: not is_stored(cluster, site, data), "the bytes to leave the disks")
+
+
 def await_a_sweep(cluster, container):
     """Returns once bytes that were deleted after this call began have been freed at both sites."""
     before = {site: freed(cluster, site) for site in ("arden", "brisk")}
     with cluster.connect("arden", container) as session:
-        session.put("scratch", noise(1 << 20, 1))
+        session.put("scratch", data := os.urandom(1 << 20))
         session.delete("scratch")
-    eventually(lambda: all(freed(cluster, site) >= at + (2 << 20) for site, at in before.items()), "freeing")
+    for site, since in before.items():
+        await_freeing(cluster, site, since, data)
 
 
 @contextlib.contextmanager
@@ -84,7 +101,7 @@ def rewrite(path):
 def test_a_void_write_outlasts_the_window_until_it_is_dismissed(
     cluster, container, tmp_path, end, flags, form, before
 ):
-    data = noise(5 << 20)
+    data = noise(5 << 20, container)
     write_in_vain(cluster, container, tmp_path, end, data, flags)
     eventually(lambda: [it["size"] for it in listed(cluster, "arden", container)] == [len(before + data)])
     await_a_sweep(cluster, container)
@@ -100,13 +117,14 @@ def test_a_void_write_outlasts_the_window_until_it_is_dismissed(
         assert (tmp_path / "copy").stat().st_mode & 0o777 == 0o600
     cluster.run("arden", "flush", container)
     was = freed(cluster, "brisk")
+    assert is_stored(cluster, "brisk", data)
     cluster.run("arden", "lost", container, "--dismiss", entry["id"])
     assert listed(cluster, "arden", container) == []
     assert container.encode() not in cluster.run("arden", "status", "--all").stdout
     if end is rewrite:
         # A late truncation could admit the write again, so its bytes stay with the file.
         cluster.run("arden", "rm", f"{container}/d/out")
-    eventually(lambda: freed(cluster, "brisk") >= was + 2 * len(data), "freeing")
+    await_freeing(cluster, "brisk", was, data)
     assert listed(cluster, "brisk", container) == []
 
 
@@ -118,7 +136,7 @@ def rotate(out):
 
 @pytest.mark.parametrize("go_on", [rotate, os.mkdir, rewrite])
 def test_a_void_write_outlasts_the_next_use_of_its_path(cluster, container, tmp_path, go_on):
-    data = noise(1 << 20)
+    data = noise(1 << 20, container)
     write_in_vain(cluster, container, tmp_path, os.unlink, data, then=go_on)
     await_a_sweep(cluster, container)
     for site in ("arden", "brisk"):
@@ -126,8 +144,9 @@ def test_a_void_write_outlasts_the_next_use_of_its_path(cluster, container, tmp_
         copy = cluster.run(site, "lost", container, "--get", entry["id"], "-").stdout
         assert (entry["path"], copy == data) == ("d/out", True)
     was = freed(cluster, "brisk")
+    assert is_stored(cluster, "brisk", data)
     cluster.run("arden", "lost", container, "--dismiss-all")
-    eventually(lambda: freed(cluster, "brisk") >= was + 2 * len(data), "freeing")
+    await_freeing(cluster, "brisk", was, data)
 
 
 def test_a_job_that_writes_to_a_file_that_it_has_unlinked_leaves_nothing(cluster, container, tmp_path):
