@@ -169,10 +169,11 @@ python_linters() {
     each 'ruff format --check' 'ruff check' mypy
 }
 
-# The runs of pytest that start from now on are one pool, which always admits $1 tests. See tests/pool.py.
+# The runs of pytest that start from now on are one pool, which admits $1 tests, and more up to a load of $2%.
+# See tests/pool.py.
 new_pool() {
     PLAIT_TEST_POOL=$(mktemp --directory "$logs/pool-XXXX")
-    export PLAIT_TEST_POOL
+    export PLAIT_TEST_POOL PLAIT_TEST_BUSY=$2
     (cd "$PLAIT_TEST_POOL" && seq --format slot-%g "$1" | xargs touch)
 }
 
@@ -215,7 +216,7 @@ other_python() {
 }
 
 pool_of_tests() {
-    new_pool "$(share 20 3)"
+    new_pool "$(share 20 3)" 70
     start light_cases
     start busy_tests
     start disk_tests
@@ -225,7 +226,7 @@ pool_of_tests() {
 
 # Tests that limit the time of a call run when the others have ended.
 last_tests() {
-    new_pool "$(share 8 1)"
+    new_pool "$(share 6 1)" 35
     phase timed_tests
 }
 

@@ -2,7 +2,7 @@
 
 `./test.sh` starts several runs with more workers than the machine has cores, since most tests wait. The runs
 share the folder in `PLAIT_TEST_POOL`, where they take turns to start a test. It starts if one of a few slots
-is free, or else once enough of the processors are idle.
+is free, or else once the processors are at most `PLAIT_TEST_BUSY` percent busy.
 """
 
 import contextlib
@@ -15,7 +15,6 @@ from pathlib import Path
 
 import pytest
 
-MOST_BUSY = 0.7
 CLONE_NEWNS = 0x20000
 
 
@@ -64,9 +63,10 @@ def pytest_runtest_protocol():
 
 @contextlib.contextmanager
 def admitted(folder):
+    most = int(os.environ["PLAIT_TEST_BUSY"]) / 100
     with contextlib.ExitStack() as slot:
         with locked(folder / "turn", fcntl.LOCK_EX):
-            while not take_one(folder.glob("slot-*"), slot) and busy_share() > MOST_BUSY:
+            while not take_one(folder.glob("slot-*"), slot) and busy_share() > most:
                 pass
         yield
 

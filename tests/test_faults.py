@@ -14,7 +14,7 @@ its top say how to run it:
 
 A mark never excuses an experiment that did not run. A case that has missed its trigger exits with 3, and runs
 again. A file whose name begins with `_` is shared by a folder.
-`./test.sh quick` leaves out the cases in tests/faults/slow.txt.
+`./test.sh quick` leaves out the cases in tests/faults/slow.txt, which lists the longest first.
 """
 
 import itertools
@@ -29,7 +29,7 @@ FOLDER = Path(__file__).parent / "faults"
 SECONDS = 300
 MOST_RUNS = 20
 BROKEN, MISSED = 1, 3
-SLOW = set((FOLDER / "slow.txt").read_text().split())
+SLOW = {name: rank for rank, name in enumerate((FOLDER / "slow.txt").read_text().split())}
 
 
 class BrokenPromiseError(Exception):
@@ -90,7 +90,7 @@ def run_once(case, arguments, folder):
 
 @pytest.mark.case
 @pytest.mark.timeout(0)  # Each run has a limit of its own.
-@pytest.mark.parametrize("case, arguments", RUNS)
+@pytest.mark.parametrize("case, arguments", sorted(RUNS, key=lambda it: SLOW.get(it.id, len(SLOW))))
 def test_case(case, arguments, tmp_path, request):
     is_awaited = MARKS["xfail soon"].mark in request.node.own_markers
     for _ in range(MOST_RUNS):

@@ -1,6 +1,5 @@
 # xfail sometimes
 # heavy
-# timed
 """Two nodes of five are killed and started 700 times in all, and each takes one write in each life. Once all that lies below
 the floor, the idle site may use at most twice the processor time that it did at first. With `control` they restart four times."""
 
