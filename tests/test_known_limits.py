@@ -171,7 +171,6 @@ except plait.ExpiredError:
     assert int(said) == MIB
 
 
-@IN_A_RACE
 @pytest.mark.timed
 def test_a_stopped_mount_that_only_read_delays_no_writer(cluster, container, mount, tmp_path):
     ((top := mount()) / "d").mkdir()
@@ -179,12 +178,13 @@ def test_a_stopped_mount_that_only_read_delays_no_writer(cluster, container, mou
     with cluster.spawn("arden", "mount", container, tmp_path, stderr=None) as reader:
         try:
             eventually(lambda: os.path.ismount(tmp_path), "the mount")
-            for _ in range(40):  # A directory is leased once it has been quiet for 2 s.
-                assert (tmp_path / "d/f").read_bytes() == b"x"
-                time.sleep(0.1)
-            with stopped(reader.pid):
-                began = time.monotonic()
-                (top / "d/g").write_bytes(b"x")
-                assert time.monotonic() - began < 0.8, PROMISE
+            for _ in range(10):  # The reader may be between two leases.
+                for _ in range(40):  # A directory is leased once it has been quiet for 2 s.
+                    assert (tmp_path / "d/f").read_bytes() == b"x"
+                    time.sleep(0.1)
+                with stopped(reader.pid):
+                    began = time.monotonic()
+                    (top / "d/g").write_bytes(b"x")
+                    assert time.monotonic() - began < 0.8, PROMISE
         finally:
             subprocess.run(["fusermount3", "-quz", tmp_path])
