@@ -115,6 +115,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The runs of 0.4.0's candidates on separate machines](runs-on-separate-machines.md)
 - [The runs on one machine](runs-on-one-machine.md)
 - [The simulation: an oracle that trusts nothing the protocol declares](simulation.md)
+- [The tests run as one pool](ci.md)
 - [The tail of acknowledgements: spare copies, and writers that leave](the-tail-of-acknowledgements.md)
 - [The yardstick is a bare acknowledgement path, not a ring of streams](roofline.md)
 - [What a node's failure costs](failover.md)
