@@ -43,7 +43,8 @@ def file_path(value: Path) -> bytes:
 
 
 def local_path(value: Path) -> str:
-    return os.fsdecode(_fspath(value))
+    _native.refuse_url(name := os.fsdecode(_fspath(value)))
+    return name
 
 
 def _iterate(name: str, values: Iterable[Any]) -> Iterator[Any]:

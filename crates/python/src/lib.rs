@@ -38,6 +38,12 @@ fn check_path(py: Python<'_>, path: &[u8]) -> PyResult<()> {
     plait_client::Path::file(path).map(drop).map_err(|error| plait_client::Error::from(error).raise(py))
 }
 
+#[pyfunction]
+fn refuse_url(py: Python<'_>, path: PathBuf) -> PyResult<()> {
+    plait_transfer::refuse_url(&path)
+        .map_err(|error| plait_client::Error::Invalid(error.to_string()).raise(py))
+}
+
 /// Refuses a local path that is a link which a download may have left.
 #[pyfunction]
 fn check_local_links(py: Python<'_>, path: PathBuf) -> PyResult<()> {
@@ -76,7 +82,7 @@ mod _native {
     #[pymodule_export]
     use super::version::Version;
     #[pymodule_export]
-    use super::{check_local_links, check_path, replaceable_file};
+    use super::{check_local_links, check_path, refuse_url, replaceable_file};
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -31,7 +31,7 @@ pub use progress::Progress;
 pub use remote::{copy_between, remove_tree};
 pub use restore::{Restored, restore};
 pub use sink::close;
-pub use target::{is_directory, own_links, replaceable_file};
+pub use target::{is_directory, own_links, refuse_url, replaceable_file};
 pub use upload::{stage, upload};
 
 /// What a copy of a directory does with the files that its destination has already.

@@ -29,6 +29,21 @@ pub fn was_copied(status: &Metadata) -> bool {
         && status.created().ok() != status.modified().ok()
 }
 
+/// Fails for a URL. As a local path, `s3://bucket/x` would be a folder named `s3:`.
+pub fn refuse_url(path: &Path) -> io::Result<()> {
+    let mut parts = path.as_os_str().as_bytes().splitn(3, |&byte| byte == b'/');
+    match (parts.next().and_then(|first| first.strip_suffix(b":")), parts.next(), parts.next()) {
+        (Some(scheme @ [_, ..]), Some([]), Some(_)) => Err(io::Error::new(
+            io::ErrorKind::InvalidInput,
+            format!(
+                "{}:// URLs are not supported here; for a local path of that name, put ./ before it",
+                scheme.escape_ascii()
+            ),
+        )),
+        _ => Ok(()),
+    }
+}
+
 /// Whether `to` is a directory, or the caller's own link to one.
 pub fn is_directory(to: &Path) -> bool {
     to.is_dir() && own_links(to).is_ok()
@@ -61,6 +76,7 @@ pub fn replaceable_file(to: &Path) -> io::Result<Option<PathBuf>> {
 impl Target {
     /// For the copy of something of this `kind`. It may wait for a pipe's reader.
     pub fn open(to: &Path, kind: Kind) -> io::Result<Self> {
+        refuse_url(to)?;
         let as_named = || std::path::absolute(to).map(Self::At);
         if kind != Kind::Directory && to.as_os_str().as_bytes().ends_with(b"/") {
             return Err(io::Error::other("a file cannot take the name of a directory"));

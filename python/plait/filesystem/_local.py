@@ -11,7 +11,7 @@ import tempfile
 from collections.abc import Iterator
 from typing import Any
 
-from .. import _native
+from .. import _args, _native
 from .._records import Stat
 
 
@@ -20,7 +20,7 @@ def local_copy(stat: Stat, local: Any) -> Iterator[Any]:
     """Where to write. A local file changes only once its bytes are all here, and a new one is no
     easier to read than the original.
     """
-    _native.check_local_links(name := os.fsdecode(local))
+    _native.check_local_links(name := _args.local_path(local))
     old = None if stat.is_dir else _native.replaceable_file(name)
     if old:
         with _replacing(old) as partial:

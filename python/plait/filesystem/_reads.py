@@ -129,6 +129,9 @@ class Reads(Listings):
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
+        for local in [lpath] if is_one(lpath) else (lpath := list(lpath)):
+            if isinstance(local, str | os.PathLike) and not str(local).startswith(("file://", "local://")):
+                _args.local_path(local)
         with self._at_one_cut() as fs:
             names, targets = pair_up(fs, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
             if is_one(lpath):

@@ -54,8 +54,8 @@ enum Place {
 
 fn place() -> impl TypedValueParser<Value = Place> {
     OsStringValueParser::new().try_map(|text| match text.as_bytes().starts_with(SCHEME.as_bytes()) {
-        true => Remote::parse(&text).map(Place::Remote),
-        false => Ok(Place::Local(text.into())),
+        true => anyhow::Ok(Place::Remote(Remote::parse(&text)?)),
+        false => Ok(plait_transfer::refuse_url(text.as_ref()).map(|()| Place::Local(text.into()))?),
     })
 }
 
