@@ -4,12 +4,26 @@ use std::ffi::OsStr;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 
+use crate::{Container, Path};
+
 pub const NAMESPACE: &str = "user.";
+/// A mount of a container's present answers it for each file and directory, with its [`place`]. It is not listed.
+pub const PLACE: &str = "user.plait.place";
 /// Metadata is text, so other values are stored as this and their base64.
 const BINARY: &str = "base64:";
 
 pub fn key_of(name: &OsStr) -> Option<&str> {
     name.to_str()?.strip_prefix(NAMESPACE)
+}
+
+/// `CONTAINER/PATH`.
+pub fn place(container: &Container, path: &Path) -> Vec<u8> {
+    [container.as_str().as_bytes(), b"/", path.as_bytes()].concat()
+}
+
+/// The path, if the place is in `container`.
+pub fn parse_place(place: &[u8], container: &Container) -> Option<Path> {
+    Path::dir(place.strip_prefix(container.as_str().as_bytes())?.strip_prefix(b"/")?).ok()
 }
 
 pub fn decode(text: &str) -> Vec<u8> {

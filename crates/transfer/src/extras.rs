@@ -119,7 +119,7 @@ fn has_dir(root: &LocalPath, name: &LocalPath) -> Result<Option<bool>> {
 /// Goes by one view, so a file that is created meanwhile stays.
 pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -> Result<()> {
     if let Source::Local(root) = source {
-        mounts::refuse_overlap(root, session.container(), top)?;
+        mounts::refuse_overlap(root, session.container(), top).await?;
     }
     let name = |path: &Path| PathBuf::from(OsStr::from_bytes(path.below(top).unwrap_or_default()));
     let dirs_above = |path: &Path| -> Vec<_> {
@@ -212,7 +212,7 @@ pub async fn delete_local(root: &LocalPath, source: &Source<'_>) -> Result<()> {
     if let Source::Remote(view, top) = source
         && !view.session().is_snapshot()
     {
-        mounts::refuse_overlap(root, view.session().container(), top)?;
+        mounts::refuse_overlap(root, view.session().container(), top).await?;
     }
     check_local_dirs(root, source).await?;
     let mut walk = WalkDir::new(root.join("")).min_depth(1).contents_first(true).into_iter();

@@ -50,7 +50,7 @@ impl Symlink<'_> {
         }
         if local.is_absolute()
             && let Ok(real) = canonicalize(local).await
-            && let Some(end) = mounts::path_in(container, &real)?
+            && let Some(end) = mounts::path_in(container, &real).await?
         {
             return Ok(end == *path || end.below(path).is_some());
         }
@@ -64,7 +64,7 @@ impl Symlink<'_> {
             return Ok(true);
         }
         let Source::Remote(view, _) = self.source else { return Ok(false) };
-        match mounts::path_in(view.session().container(), &own)? {
+        match mounts::path_in(view.session().container(), &own).await? {
             Some(path) => self.destroys_remote(view, &path).await,
             None => Ok(false),
         }

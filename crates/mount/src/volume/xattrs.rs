@@ -7,7 +7,7 @@ use std::time::Duration;
 use fuser::{AccessFlags, Errno, XattrFlags};
 use plait_client::{Error, Hold};
 use plait_model::limits;
-use plait_model::xattr::{NAMESPACE, decode, encode, key_of};
+use plait_model::xattr::{NAMESPACE, PLACE, decode, encode, key_of, place};
 
 use super::ownership::OWNER;
 use super::writes::Intent;
@@ -39,7 +39,10 @@ impl Volume {
 
     pub async fn get_xattr(self: &Arc<Self>, ino: u64, name: &OsStr) -> Result<Vec<u8>> {
         let key = key_of(name).ok_or(Errno::ENOTSUP)?;
-        if ino == ROOT && key == TOKEN {
+        if name == PLACE {
+            let path = self.path_of(ino)?.filter(|_| !self.session.is_snapshot());
+            return Ok(place(self.session.container(), &path.ok_or(Errno::ENODATA)?));
+        } else if ino == ROOT && key == TOKEN {
             self.write_back_mappings(None).await;
             self.drain().await;
             // A token starts the next step, as a marker does.
@@ -65,7 +68,7 @@ impl Volume {
         flags: XattrFlags,
     ) -> Result<()> {
         let key = key_of(name).filter(|_| ino != ROOT).ok_or(Errno::ENOTSUP)?;
-        ensure(key != OWNER, Errno::EPERM)?;
+        ensure(key != OWNER && name != PLACE, Errno::EPERM)?;
         let _pin = self.pin(ino).await;
         let claim = self.claim_to_change(ino, Hold::Loose, false).await?;
         let node = self.node(ino).await?;
