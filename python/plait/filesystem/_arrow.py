@@ -38,7 +38,7 @@ def _guard(arrow: Any) -> None:
     def reporting(fs: Any, report: Callable[[BaseException], None]) -> Any:
         if isinstance(fs, arrow.SubTreeFileSystem):
             return arrow.SubTreeFileSystem(fs.base_path, reporting(fs.base_fs, report))
-        if not (isinstance(getattr(fs, "handler", None), arrow.FSSpecHandler) and is_ours(fs.handler)):
+        if not (isinstance(getattr(fs, "handler", None), arrow.FSSpecHandler) and is_ours(fs.handler.fs)):
             return fs
         handler = copy.copy(fs.handler)
         handler.fs = _Reporting(handler.fs, report)

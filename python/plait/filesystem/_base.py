@@ -204,7 +204,15 @@ class Base(AbstractFileSystem):
 
 
 def is_ours(fs: object) -> bool:
-    """Whether it is Plait's file system, or a chain of wrappers around that."""
-    while fs is not None and not isinstance(fs, Base):
-        fs = getattr(fs, "fs", None) or getattr(fs, "sync_fs", None)
-    return fs is not None
+    """Whether it is Plait's file system, or a chain of wrappers around that.
+
+    Only a real file system is asked what it wraps. A mock would invent that, and may lie about its class.
+    """
+    passed: list[object] = []
+    while issubclass(type(fs), AbstractFileSystem) and all(fs is not it for it in passed):
+        if isinstance(fs, Base):
+            return True
+        passed.append(fs)
+        own = object.__getattribute__(fs, "__dict__")  # A cache passes `vars` on.
+        fs = own.get("fs", own.get("sync_fs"))
+    return False
