@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 import pytest
-from known import KNOWN_ISSUE, PROMISE
+from known import PROMISE
 
 PROGRAM = """
 import asyncio, atexit, contextlib, pickle, plait, sys
@@ -36,7 +36,7 @@ def end_with(cluster, container, arden):
         'sys.exit("bad input")',
         "try: sys.exit(1)\nfinally: print()",
         "asyncio.run(fail())",
-        pytest.param("raise SystemExit(1)", marks=KNOWN_ISSUE),
+        "raise SystemExit(1)",
     ],
 )
 def test_a_close_at_exit_after_sys_exit_1_saves_nothing(end_with, ending):

@@ -57,15 +57,17 @@ def _wrap_exit(is_worker: bool) -> None:
     It is a worker's ordinary end. Any other caller wants to end soon, and with the status that it gives.
     """
     plain_exit, report_debts, keep_open_files = _plain_exit, _native.report_debts, _native.keep_open_files
-    keepers = before_exit
+    keepers, end_deferred = before_exit, _native.end_deferred
 
     def _exit(status: int) -> NoReturn:
+        are_saved = end_deferred(status == 0)
         try:
             for keep in keepers:
                 keep(is_worker)
         finally:
             keep_open_files(is_worker)
-            plain_exit(1 if report_debts() and is_worker and status == 0 else status)
+            has_failed = (report_debts() and is_worker) or not are_saved
+            plain_exit(1 if has_failed and status == 0 else status)
 
     # A pickle finds it by these.
     _exit.__module__, _exit.__qualname__ = "os", "_exit"

@@ -6,7 +6,7 @@ import weakref
 from collections.abc import Callable
 from typing import TypeVar
 
-from . import _native
+from . import _deferral, _native
 from ._forks import Lock
 from .errors import ClosedError, ConfigError, ExpiredError, NotFoundError
 
@@ -50,6 +50,7 @@ class Link:
     def connection(self) -> _native.Connection:
         if self.closed:
             raise ClosedError("the session is closed")
+        _deferral.catch_up()
         if self._is_spent():
             with self._lock():
                 if self._is_spent():
@@ -73,7 +74,10 @@ class Link:
 
     def close(self, wait: bool) -> None:
         self.closed = True
-        if self._connection.is_ours():
+        if self._connection.is_ours() and _deferral.has_files:  # They may need it until the process ends.
+            if wait:
+                self._connection.publish()
+        elif self._connection.is_ours():
             try:
                 if wait:
                     self._connection.close()

@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar, cast
 
-from . import _native
+from . import _deferral, _native
 from ._forks import Lock
 from ._intent import Intent
 from .errors import Error, ExistsError, LocalError
@@ -123,7 +123,10 @@ class SavedOnClose:
                     if not failure and intent.judge(self._was_dropped).kind == "whole":
                         self._save()
                 elif intent and (self._cut or self._is_changed()):
-                    self._act_on(failure or intent.judge(self._was_dropped))
+                    verdict = failure or intent.judge(self._was_dropped)
+                    waits = verdict.kind == "whole" and intent.awaits_status()
+                    with _deferral.deferring() if waits else contextlib.nullcontext():
+                        self._act_on(verdict)
             except BaseException as error:
                 self._on_failed_close(error)
                 if self._was_dropped:  # Nobody sees what a finaliser raises, so the debt stays.

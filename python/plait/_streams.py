@@ -6,7 +6,7 @@ import operator
 import os
 from typing import Any
 
-from . import _args, _native
+from . import _args, _deferral, _native
 from ._forks import Lock
 from ._saving import SavedOnClose, warn_unsaved, watched
 from .errors import ClosedError, InvalidError, LocalError
@@ -115,4 +115,4 @@ class Writer(OutputFile, io.BufferedIOBase):
         self._open(_native.Output(upload, is_readable=False, buffer=0), name)
 
     def _save(self) -> None:
-        self._opened().commit(is_new=False, is_claimed=False)
+        _deferral.commit(self._opened(), is_new=False, is_claimed=False)

@@ -68,7 +68,7 @@ mod _native {
     #[pymodule_export]
     use super::lost::Lost;
     #[pymodule_export]
-    use super::output::{Claims, Output, keep_open_files};
+    use super::output::{Claims, Output, deferred::end_deferred, keep_open_files};
     #[pymodule_export]
     use super::reader::Reader;
     #[pymodule_export]

@@ -1,6 +1,8 @@
 //! A file that is open for writing. It ends in one of three ways: it is saved, it is discarded, or its bytes are
 //! kept for `plait lost`. The last is what happens if nobody says otherwise. Threads that share one take turns.
 
+pub mod deferred;
+
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::process;
@@ -16,7 +18,8 @@ use pyo3::types::PyBytes;
 use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, MutexGuard, Notify};
 
-use crate::blocking::{Owned, block, runtime};
+use self::deferred::Deferred;
+use crate::blocking::{Owned, block, duration, runtime};
 use crate::connection::Connection;
 use crate::contents::Contents;
 use crate::errors::Raise;
@@ -28,7 +31,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// Each file's process, and the file. Only a holder of the GIL waits for this lock, so it is free at a fork.
 static OPEN: std::sync::Mutex<BTreeMap<u64, (u32, Weak<File>)>> = std::sync::Mutex::new(BTreeMap::new());
 
-struct File {
+pub struct File {
     target: Target,
     runtime: &'static Runtime,
     /// `None` once it has ended.
@@ -254,6 +257,19 @@ impl Output {
             };
             outcome.map(|()| *slot = None)
         })
+    }
+
+    /// Sends the bytes, and leaves the commit to the process's end.
+    fn defer(&self, py: Python<'_>, flush: Option<f64>) -> PyResult<()> {
+        let File { target, runtime, contents, .. } = &**self.file.get(py)?;
+        let contents = block(py, async {
+            let mut slot = contents.lock().await;
+            slot.as_mut().ok_or_else(ended)?.assemble().await.map(|()| slot.take())
+        })?;
+        let contents = Arc::new(Mutex::new(contents));
+        let file = Arc::new(File { target: target.clone(), runtime, contents, out_of_time: Notify::new() });
+        Deferred { file, occupant: target.occupant, flush: flush.map(duration) }.queue();
+        Ok(())
     }
 
     fn discard(&self, py: Python<'_>) -> PyResult<()> {

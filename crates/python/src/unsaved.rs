@@ -111,7 +111,8 @@ pub fn report_debts() -> bool {
 
 /// Runs after the interpreter's last finaliser, so it cuts nothing short.
 extern "C" fn fail_if_owing(status: c_int, _: *mut c_void) {
-    if status == 0 && report_debts() {
+    let are_saved = crate::output::deferred::end(status == 0);
+    if status == 0 && (report_debts() || !are_saved) {
         // SAFETY: glibc lets a handler call it. The other handlers still run, and the last status counts.
         unsafe { exit(1) }
     }

@@ -10,8 +10,8 @@
 If it is still alive at the exit, its traceback tells. An [earlier trial](../../fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart) raised a subclass
 of `SystemExit`, which would fail every test that compares the exception's type.
 
-**Still open.** `raise SystemExit(1)`, `exit(1)`, and a `sys.exit` that was imported before Plait all pass the wrapper by.
+`raise SystemExit(1)`, `exit(1)`, and a `sys.exit` that was looked up before Plait was imported all pass the wrapper by. After those, [the close waits for the status](a_command_that_returns_1_saves_no_half_at_exit.md).
 
 **Cost.** A whole file that only an exit handler closes is kept and not saved if the program fails, as after a traceback.
 
-**Test.** The test of this name in `tests/test_exits.py`. What is open is expected to fail there.
+**Test.** The test of this name in `tests/test_exits.py`.

@@ -191,6 +191,10 @@ class Intent:
             return Verdict("failed", f"it was closed for {type(error).__name__}", error, may_go_unseen=True)
         return self.of_failure(error)
 
+    def awaits_status(self) -> bool:
+        """For a close that is judged whole. Whether that depends on a status that is not known yet."""
+        return not self._is_opened_at_exit and _is_exit_handler() and _exits.has_failed() is None
+
     def _failures(self) -> list[Failure]:
         return all_at_hand(self._openers) + handed_on(self._opened_at, self._openers)
 

@@ -11,7 +11,7 @@ from typing import Any
 from fsspec.implementations import cached
 from fsspec.transaction import Transaction
 
-from .. import _args, _native
+from .. import _args, _deferral, _native
 from .._forks import Lock, before_exit
 from .._saving import SavedOnClose, keep_and_tell, watched
 from .._streams import Writer
@@ -76,6 +76,8 @@ class CachedFile(SavedOnClose, _Plain):
         self.fh.close()
         self.closed = self.is_complete = True
         if self.autocommit:
+            if _deferral.is_on():
+                self.stage()
             self._upload()
         else:
             held[self._copy, self.path] = self

@@ -6,7 +6,7 @@ from typing import Any
 
 from fsspec.spec import AbstractBufferedFile
 
-from .. import _args, _native
+from .. import _args, _deferral, _native
 from .._records import decode
 from .._streams import OutputFile
 from ..errors import StaleError
@@ -115,7 +115,8 @@ class WriteFile(OutputFile, ReadsToo):
         if self._output is None:
             return
         try:
-            self._output.commit(is_new, self.is_claimed)
+            flush = self.fs._timeout if self.fs._flush else None
+            _deferral.commit(self._output, is_new, self.is_claimed, flush)
         except StaleError:
             raise StaleError(f"{self.path!r} has changed since it was opened") from None
         self._output = None
