@@ -79,7 +79,7 @@ A journal that both sites make and remove, as SQLite's, is left out.
 
 A stamp is an order, and runs ahead of every clock once one site's has. A time by the clock then names an earlier state than its user means. Storing each jump of the cut's time, and failing within it, would also fail the times that
 `plait history` prints while a site stays ahead. Ordering by each writer's clock would not be causally closed. So a record says how far it was ahead, and a read by a clock's time fails just where that changes the answer.
-No stamp is a whole microsecond, which tells the two kinds of time apart without any state. A clock's time with nanoseconds passes for a stamp.
+A stamp is spelt with nine digits and the zone `-00:00`, which is valid RFC 3339 and which no clock prints. Any other time is a clock's. Until 0.13.0 the two were told apart by whole microseconds, so that `date +%N` passed for a stamp.
 
 ## Readers' leases
 

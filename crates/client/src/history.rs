@@ -22,9 +22,16 @@ pub struct Moment {
     pub time: Time,
     /// A site. Each file is then as that site saw it, when it last changed the file before that time.
     pub side: Option<String>,
+    /// See [`AsOf::is_stamp`].
+    pub is_stamp: bool,
 }
 
 impl Moment {
+    /// The moment just after a [change](Changed::time).
+    pub fn stamp(time: Time) -> Self {
+        Self { time, side: None, is_stamp: true }
+    }
+
     /// What to open a session on: `CONTAINER@@TIME`, or `CONTAINER@@TIME@SITE`.
     pub fn of(&self, container: &Container) -> ContainerAt {
         ContainerAt { container: container.clone(), snapshot: Some(self.name()) }
@@ -37,7 +44,8 @@ impl Moment {
 
     fn name(&self) -> String {
         let side = self.side.as_ref().map(|site| format!("@{site}")).unwrap_or_default();
-        format!("@{}{side}", times::format(self.time))
+        let spell = if self.is_stamp { times::format_stamp } else { times::format };
+        format!("@{}{side}", spell(self.time))
     }
 }
 
@@ -49,7 +57,7 @@ impl std::str::FromStr for Moment {
         let (time, side) =
             text.split_once('@').map_or((text, None), |(time, side)| (time, Some(side.into())));
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as Time;
-        Ok(Self { time: times::parse(time, times::by_a_clock(now))?, side })
+        Ok(Self { time: times::parse(time, now)?, side, is_stamp: times::is_stamp(time) })
     }
 }
 
@@ -191,7 +199,7 @@ impl Session {
     /// Turns a new session into one that only reads one state: what the site shows now of the writes up to that moment.
     /// It holds back no freeing. Its reads fail with [`Error::Expired`] once history no longer has that state.
     pub async fn go_back(&self, moment: &Moment) -> Result<()> {
-        let mut as_of = AsOf { time: moment.time, side: None };
+        let mut as_of = AsOf { time: moment.time, side: None, is_stamp: moment.is_stamp };
         if let Some(name) = &moment.side {
             let site =
                 self.topology().await?.sites.iter().find(|site| site.name == *name).map(|site| site.id);

@@ -42,8 +42,7 @@ impl PastScan<'_> {
         let renamed = key::partner(row).and_then(|_| late::time_in(key::path_of(name)));
         if time.max(renamed.unwrap_or(0)) > as_of.time {
             let was_made = |it: Outlook| it.lead > 0 && time.saturating_sub(it.lead) <= as_of.time;
-            return match as_of.is_by_a_clock() && sight.has(position) && outlook(value).is_some_and(was_made)
-            {
+            return match !as_of.is_stamp && sight.has(position) && outlook(value).is_some_and(was_made) {
                 true => Err(Error::Doubtful(Doubt::StampedAhead(key::checked_path(name)?, time))),
                 false => Ok(true),
             };

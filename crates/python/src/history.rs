@@ -33,7 +33,7 @@ pub enum When {
 impl When {
     pub fn moment(self, py: Python<'_>) -> PyResult<Moment> {
         match self {
-            Self::Nanoseconds(time) => Ok(Moment { time, side: None }),
+            Self::Nanoseconds(time) => Ok(Moment::stamp(time)),
             Self::Text(text) => text.parse().map_err(|reason| Error::Invalid(reason).raise(py)),
         }
     }

@@ -16,7 +16,7 @@ impl Sim {
 
     async fn go_back(&self, home: NodeId, time: Time) -> Result<Client> {
         let client = self.open(home).await?;
-        client.session.go_back(&Moment { time, side: None }).await?;
+        client.session.go_back(&Moment { time, side: None, is_stamp: !time.is_multiple_of(1000) }).await?;
         Ok(client)
     }
 

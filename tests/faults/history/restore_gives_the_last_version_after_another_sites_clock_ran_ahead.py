@@ -1,4 +1,4 @@
-# also: nanoseconds; xfail
+# also: nanoseconds
 """Arden's clocks are an hour fast, and it writes one file to another container. At brisk, whose clocks are right, a user
 then saves a second version of a file, deletes it by mistake, and restores it as of a moment between the two. She must get
 the second version, or an error. Variants: `control` (right clocks), and `nanoseconds` (her clock gives those)."""

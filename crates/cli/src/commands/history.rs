@@ -107,7 +107,7 @@ pub fn cells(Changed { path, time, user, site, action, bytes }: &Changed) -> [St
     let change = if *action == Action::Leave { "rename away" } else { action.name() };
     let [user, path] =
         [user.as_deref().unwrap_or("-").as_bytes(), path.as_bytes()].map(|it| Escaped(it).to_string());
-    [times::format(*time), user, site.clone(), change.into(), bytes.to_string(), path]
+    [times::format_stamp(*time), user, site.clone(), change.into(), bytes.to_string(), path]
 }
 
 fn print_table<'a>(changes: impl IntoIterator<Item = &'a Changed>) -> Result<()> {
@@ -116,7 +116,7 @@ fn print_table<'a>(changes: impl IntoIterator<Item = &'a Changed>) -> Result<()>
 
 fn describe(Changed { path, time, user, site, action, bytes }: &Changed) -> Value {
     let mut value = show::path_json(path.as_bytes());
-    value["time"] = times::format(*time).into();
+    value["time"] = times::format_stamp(*time).into();
     value["time_ns"] = (*time).into();
     value["user"] = user.as_deref().into();
     value["site"] = site.as_str().into();

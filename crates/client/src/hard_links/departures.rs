@@ -44,7 +44,7 @@ impl Session {
     pub async fn last_names(&self, path: &Path, born: OrderKey, write: OrderKey) -> Result<Vec<Stat>> {
         let finding = async {
             let Some(end) = self.end_after(path, write).await? else { return Ok(Vec::new()) };
-            let then = AsOf { time: end.time - 1, side: None };
+            let then = AsOf::stamp(end.time - 1);
             let is_own = |file: &Stat| file.lineage.born <= Some(born) && file.ties.unlisted == 0;
             let Some(own) = self.stat_as_of(path, then).await?.filter(is_own) else { return Ok(Vec::new()) };
             let mut names = vec![own.clone()];

@@ -41,7 +41,7 @@ fn surveyed(replica: &Replica, by: &Arc<Retained>, reach: Time) -> [Ranges; 2] {
 
 fn file(path: &str, time: Time, offset: u64) -> Query {
     let query = Query::File { path: rig::path(path), detail: Detail::Range { offset, len: u64::MAX } };
-    Query::AsOf(AsOf { time, side: None }, query.into())
+    Query::AsOf(AsOf::stamp(time), query.into())
 }
 
 /// One answer may end anywhere, so it takes several.

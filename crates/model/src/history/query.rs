@@ -12,12 +12,14 @@ pub struct AsOf {
     pub time: Time,
     /// It also leaves out of each file what this site had not seen when it last changed that.
     pub side: Option<SiteId>,
+    /// The time is from history. Any other is a clock's, which stamps may be ahead of.
+    pub is_stamp: bool,
 }
 
 impl AsOf {
-    /// Whether the time was read from a clock. No write is [stamped](super::times::is_stamp) with such a one.
-    pub fn is_by_a_clock(self) -> bool {
-        !super::times::is_stamp(self.time)
+    /// Up to a write's time.
+    pub fn stamp(time: Time) -> Self {
+        Self { time, side: None, is_stamp: true }
     }
 }
 
@@ -36,7 +38,7 @@ impl std::fmt::Display for Doubt {
             Self::StampedAhead(path, stamp) => write!(
                 f,
                 "{path:?} was changed before that time, but the change is dated {}, since some site's clocks ran ahead: use a time from `plait history`",
-                super::times::format(*stamp)
+                super::times::format_stamp(*stamp)
             ),
             Self::UnknownSide(path) => {
                 write!(f, "it is not known what that site had seen when it last changed {path:?}")

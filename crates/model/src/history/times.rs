@@ -9,14 +9,22 @@ pub fn format(time: Time) -> String {
     humantime::format_rfc3339_nanos(UNIX_EPOCH + Duration::from_nanos(time)).to_string()
 }
 
-const MICROSECOND: Time = 1000;
+/// It is UTC too, in a spelling that no clock gives.
+const ZONE_OF_STAMPS: &str = "-00:00";
 
-/// Whether a write may have this time. Whole microseconds are left to clocks, so that a read can tell which it was given.
-pub fn is_stamp(time: Time) -> bool {
-    !time.is_multiple_of(MICROSECOND)
+/// Like [`format`], for a write's time.
+pub fn format_stamp(time: Time) -> String {
+    format(time).replace('Z', ZONE_OF_STAMPS)
 }
 
-/// The first time from `time` on that a write may have. The nanosecond before it names the state before the write.
+/// Whether [`format_stamp`] has written it.
+pub fn is_stamp(text: &str) -> bool {
+    parse_rfc3339(text.trim()).is_some_and(|time| format_stamp(time) == text.trim())
+}
+
+const MICROSECOND: Time = 1000;
+
+/// The first time from `time` on that a write may have, which is no whole microsecond. The nanosecond before it names the state before the write.
 pub fn next_stamp(time: Time) -> Time {
     time.saturating_add(2_u64.saturating_sub(time % MICROSECOND))
 }
@@ -26,11 +34,6 @@ pub fn next_stamp(time: Time) -> Time {
 pub fn stamp_after(time: Time, session: crate::SessionId) -> Time {
     const SPREAD: Time = 1 << 16;
     next_stamp(time.saturating_add(1 + session.wrapping_mul(time | 1) / (u64::MAX / SPREAD)))
-}
-
-/// What a clock with microseconds shows at `time`.
-pub fn by_a_clock(time: Time) -> Time {
-    time - time % MICROSECOND
 }
 
 /// Takes such as `2h` or `1day 12h`.
@@ -92,7 +95,9 @@ mod tests {
         let seven =
             ["2h ago", "1970-01-01T07:00:00Z", "1970-01-01 08:30:00+01:30", "1970-01-01t05:00:00.000-02:00"];
         assert_eq!(seven.map(|text| parse(text, now).unwrap()), [7 * hour; 4]);
-        assert_eq!(parse(&format(now + 1), 0), Ok(now + 1));
+        for (text, is) in [(format(now + 1), false), (format_stamp(now + 1), true)] {
+            assert_eq!((parse(&text, 0), is_stamp(&text)), (Ok(now + 1), is));
+        }
         for text in [
             "",
             "2h",

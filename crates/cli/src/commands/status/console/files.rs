@@ -94,7 +94,7 @@ pub async fn history(links: &Links, reader: &Reader, remote: &Remote, count: usi
 pub async fn conflicts(links: &Links, reader: &Reader, remote: &Remote) -> Result<Html> {
     let all = reader.conflicts().await?;
     let row = |side: &Changed| {
-        let then = state(links, remote, side, &format!("{}@{}", times::format(side.time), side.site));
+        let then = state(links, remote, side, &format!("{}@{}", times::format_stamp(side.time), side.site));
         html! { (cells(side)) td { a href=(then) { (Escaped(side.path.as_bytes())) } } }
     };
     Ok(html! {
@@ -114,7 +114,7 @@ fn latest_changes(links: &Links, remote: &Remote, all: &[Changed]) -> Html {
         .map(|it| last.insert(&it.path, it.action).is_some_and(|earlier| !earlier.removes()))
         .collect();
     let row = |(change, had_file): (&Changed, bool)| {
-        let state = |time| state(links, remote, change, &times::format(time));
+        let state = |time| state(links, remote, change, &times::format_stamp(time));
         let (path, before) = (Escaped(change.path.as_bytes()), state(change.time.saturating_sub(1)));
         html! {
             (cells(change))
