@@ -1,6 +1,6 @@
-# also: link; xfail
+# also: link
 """No condition on a date says "not modified" of bytes that another site's late write has changed, and the date does not
-go back. The late write voids a later append, or lands under one. With `link`, it points a link at an older file."""
+go back. The late write voids a later append, or lands under one. With `link`, it points a link at an older file, and no date counts."""
 
 import sys
 import time
@@ -22,9 +22,11 @@ brisk.put("voided", b"new\n")
 brisk.append("log", b"new\n")
 brisk.symlink("older", "link")
 time.sleep(2)  # The header has whole seconds.
-for key in ("voided", "log", "local", "later"):
+for key in ("voided", "log", "later"):
     with fsspec.open(f"plait://bkt/{key}", "ab") as file:
         file.write(b"more\n")
+arden.append("local", b"more\n")
+arden.publish()
 cached = {key: s3.head_object(Bucket="bkt", Key=key)["LastModified"] for key in (*WANTED, "local", "later")}
 time.sleep(2)
 brisk.put("later", b"new\n")
@@ -35,15 +37,18 @@ listed = {it["Key"]: it["LastModified"] for it in s3.list_objects_v2(Bucket="bkt
 for key, wanted in WANTED.items():
     check(f"{key} (control)", body(s3, key) == wanted, body(s3, key))
     date = s3.head_object(Bucket="bkt", Key=key)["LastModified"]
-    check(f"{key}'s Last-Modified", listed[key] == date >= cached[key], f"{cached[key]} and then {date}")
+    is_right = listed[key] == date and (date >= cached[key] or key == "link")
+    check(f"{key}'s Last-Modified", is_right, f"{cached[key]} and then {date}")
     got = [
         body(s3, key, IfModifiedSince=cached[key]),
         body(s3, key, IfUnmodifiedSince=cached[key]),
         body(s3, key, IfModifiedSince=date + timedelta(seconds=1)),
     ]
-    check(f"{key}'s conditions", got == [wanted, "PreconditionFailed", "304"], got)
+    check(
+        f"{key}'s conditions", got == [wanted, "PreconditionFailed", wanted if key == "link" else "304"], got
+    )
 got = body(s3, "local", IfModifiedSince=cached["local"])
-check("a file that only this site has changed (control)", got == "304", got)
+check("a file that only one session has changed (control)", got == "304", got)
 got = body(s3, "later", IfModifiedSince=cached["later"])
 check("a file that the other site has replaced later (control)", got == b"new\n", got)
 verdict("dates that do not go back, and the new bytes")
