@@ -1,7 +1,7 @@
 //! What became of a file or a directory that a program still uses.
 
 use plait_model::late::{Fate, Fills};
-use plait_model::query::{Detail, Stat};
+use plait_model::query::Detail;
 use plait_model::{OrderKey, Path, Time};
 use plait_protocol::wire::client::{At, Call, Read, Value};
 
@@ -70,11 +70,6 @@ impl Session {
     /// No lower than the key of anything that the session has seen or written.
     pub fn highest_key(&self) -> OrderKey {
         OrderKey { session: u64::MAX, ..self.port().inspect(Machine::last_key) }
-    }
-
-    /// The time of the latest write to the file, void or not, if the site may have shown that before an earlier one.
-    pub fn unordered_until(&self, file: &Stat) -> Option<Time> {
-        file.writers.unordered_until(self.port().inspect(Machine::site)?)
     }
 
     /// The time that a write would get now.

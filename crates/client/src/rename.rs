@@ -66,7 +66,7 @@ impl Relocation {
         }
         if let Some(identity) = source.identity_abroad().filter(|_| self.links() || !self.keeps_source()) {
             let identity = Identity { is_link: identity.is_link || self.links(), ..identity }.renamed(to);
-            origin::insert(&mut attrs.meta, identity);
+            origin::insert(&mut attrs.meta, identity, source.writers.home);
             let ties = if self.links() { links.link(source, to) } else { links.rename(source, to) };
             ties.insert(&mut attrs.meta);
         }

@@ -5,7 +5,10 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use plait_model::query::{Detail, File, Stat};
-use plait_model::{Moved, OrderKey, Piece, Position, Ranges, SessionId, limits};
+use plait_model::writers::Writers;
+use plait_model::{
+    Change, Moved, OrderKey, Path, Piece, Position, Ranges, SessionId, SiteId, limits, origin,
+};
 
 use crate::error::{Error, Result};
 use crate::fold::{Edit, Inode, State, Window};
@@ -16,11 +19,24 @@ use crate::table::Cursor;
 use crate::version::{Version, Wanted};
 
 /// The version's inode, without a copy if the version is not shared.
-pub fn into_inode(version: Arc<Version>) -> Option<Inode> {
+fn into_inode(version: Arc<Version>) -> Option<Inode> {
     Arc::try_unwrap(version).map_or_else(|shared| shared.state.inode.clone(), |own| own.state.inode)
 }
 
+/// The [home](Writers::home) of a file that the record begins or rewrites.
+pub fn home_given_by(record: &Record) -> Option<SiteId> {
+    let brought =
+        if let Change::Put { attrs, .. } = &record.change { origin::home(&attrs.meta) } else { None };
+    brought.or(record.positions().next().map(|it| it.lane.author().site))
+}
+
 impl Reader<'_> {
+    /// `None` if the version has no file.
+    pub fn stat_of(&self, version: Arc<Version>, path: Path) -> Option<Stat> {
+        let writers = version.tally.writers(self.arrivals.of(version.positions.iter().copied()));
+        into_inode(version).map(|inode| Stat { writers, ..inode.into_stat(path) })
+    }
+
     /// The file whose rows `cursor` is at, if it exists. The cursor may stop at any of them.
     pub fn file(
         &self,
@@ -69,18 +85,14 @@ impl Reader<'_> {
             }
             _ => Moved::default(),
         };
-        let (path, writers) = (key::checked_path(name)?, version.tally.writers());
-        Ok(into_inode(version).map(|inode| File {
-            stat: Stat { writers, ..inode.into_stat(path) },
-            pieces,
-            moved,
-            vouchers: Vec::new(),
-        }))
+        let stat = self.stat_of(version, key::checked_path(name)?);
+        Ok(stat.map(|stat| File { stat, pieces, moved, vouchers: Vec::new() }))
     }
 
     /// Most files are a put and nothing since, and need no version.
     fn file_of_put(&self, name: &[u8], mut put: Record, detail: Detail) -> Result<Option<File>> {
-        let mut state = State::default();
+        let (home, foreign) = (home_given_by(&put), self.arrivals.of(put.positions()));
+        let (mut state, writers) = (State::default(), Writers { unordered_until: None, home, foreign });
         state.apply(&mut put);
         let Some(inode) = state.inode else { return Ok(None) };
         let ((range, most), mut pieces) = (self.wanted(detail, inode.size), Vec::new());
@@ -90,7 +102,7 @@ impl Reader<'_> {
         })?;
         let moved = Moved { through: (detail == Detail::Layout).then_some(put.key), seen: Vec::new() };
         Ok(Some(File {
-            stat: inode.into_stat(key::checked_path(name)?),
+            stat: Stat { writers, ..inode.into_stat(key::checked_path(name)?) },
             pieces,
             moved,
             vouchers: Vec::new(),

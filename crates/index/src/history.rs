@@ -33,6 +33,7 @@ pub struct Reader<'a> {
     pub vacancies: &'a Vacancies,
     pub tuning: &'a Tuning,
     pub pruned: &'a Pruned,
+    pub arrivals: &'a crate::Arrivals,
     pub sight: Sight<'a>,
     /// If the caller cannot wait: how many more rows of long histories it may read.
     pub allowance: Option<&'a Cell<usize>>,

@@ -7,6 +7,7 @@
 
 mod absent;
 mod activity;
+mod arrivals;
 mod as_of;
 mod authors;
 mod compat;
@@ -43,6 +44,7 @@ mod version;
 mod void_writes;
 mod voided;
 
+pub use arrivals::Arrivals;
 pub use compat::upgrade::{Affected, Effect, affected_files};
 pub use error::Error;
 pub use priority::give_way;

@@ -19,6 +19,7 @@ use plait_model::{
 };
 
 use crate::activity::Activity;
+use crate::arrivals::Arrivals;
 use crate::conflicts::{Contested, can_be_overlooked};
 use crate::error::{Error, Result};
 use crate::folders::Folders;
@@ -60,6 +61,7 @@ pub struct Replica {
     activity: RwLock<Activity>,
     folders: Folders,
     contested: Contested,
+    arrivals: Arrivals,
     tuning: Tuning,
 }
 
@@ -87,6 +89,7 @@ impl Replica {
             pruned => Ok(Self {
                 pruned: pruned?,
                 dir: Some(dir.into()),
+                arrivals: Arrivals::open(dir, &frontier),
                 ..Self::on(Box::new(table), frontier, tuning)
             }),
         }
@@ -109,6 +112,7 @@ impl Replica {
             vacancies: Vacancies::default(),
             folders: Folders::default(),
             contested: Contested::new(tuning.writer_slots),
+            arrivals: Arrivals::default(),
             pruned: Pruned::default(),
             pruning: Pruned::default(),
             summaries: Summaries::new(tuning.summary_bytes),
@@ -130,6 +134,10 @@ impl Replica {
     /// The room that it takes on disk, with what it has yet to write.
     pub fn stored_bytes(&self) -> u64 {
         self.table.stored_bytes()
+    }
+
+    pub fn arrivals(&self) -> &Arrivals {
+        &self.arrivals
     }
 
     /// How far the replica has each lane.
@@ -251,6 +259,7 @@ impl Replica {
         if let Err(error) = noted {
             tracing::warn!(%error, "the status may miss some void writes");
         }
+        self.arrivals.note_stored(lane, to, keys.iter().map(|(key, ..)| key.time).min());
         self.recent.add(lane, &touches);
         self.activity.write().add(lane, from..to, notes, self.tuning.notes);
         self.frontier.write().insert(lane, to);
@@ -422,6 +431,7 @@ impl Replica {
             vacancies: &self.vacancies,
             tuning: &self.tuning,
             pruned: &self.pruned,
+            arrivals: &self.arrivals,
             sight,
             allowance: None,
             last: None,

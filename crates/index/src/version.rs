@@ -138,7 +138,12 @@ impl Version {
         if self.tail.len() >= tuning.segment_records.max(self.records / SEGMENT_SHARE) {
             self.close_segment();
         }
+        let home = crate::content::home_given_by(&record);
         if let Some(edit) = self.state.apply(&mut record) {
+            let file = self.state.shape.file;
+            if file.rewritten.or(file.began) == Some(record.key) {
+                self.tally.home = home;
+            }
             if record.is_sparse || edit.written.start > edit.was {
                 self.first_hole.get_or_insert(record.key);
             }
@@ -157,7 +162,7 @@ impl Version {
     }
 
     pub fn note_writer(&mut self, record: &Record) {
-        record.positions().for_each(|it| self.tally.add(record.key, it.lane.author().site));
+        self.tally.add(record.key);
     }
 
     /// Takes the record's bytes, if a void truncation has seen them.

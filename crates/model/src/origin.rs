@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Meta, OrderKey, Path, Time, compat, path};
+use crate::query::Stat;
+use crate::{Meta, OrderKey, Path, SiteId, Time, compat, path};
 
 /// It sorts first, so it stays in the put of a file whose metadata takes several records.
 const KEY: &str = "\0id";
@@ -10,6 +11,8 @@ const KEY: &str = "\0id";
 const DIGITS: usize = 16;
 /// How much of [`Descent::trail`] each rename takes.
 const STEP_BITS: u32 = 16;
+/// Where the number of renames is stored, the bits from here on are one more than the file's home, or zero.
+const HOME_BIT: u32 = 40;
 
 /// What a file is locked by, whatever paths it has had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,9 +106,21 @@ impl Identity {
     }
 }
 
-pub fn insert(meta: &mut Meta, Identity { root, descent, is_link }: Identity) {
+/// Whether `new` was put in the place of the empty file `old` with its identity, as a database is before its first commit.
+pub fn renews(new: &Stat, old: &Stat) -> bool {
+    let parts = |it: Identity| (it.root, it.is_link, it.descent.renames, it.descent.trail);
+    new.lineage.origin.zip(old.identity()).is_some_and(|(given, had)| {
+        // Two renames to one name also give one identity.
+        let is_no_rename = !given.is_link && (given.descent.renames == 0 || old.size == 0);
+        is_no_rename && parts(given) == parts(had) && given.descent.meets(&had.descent)
+    })
+}
+
+/// Without a [`home`](crate::writers::Writers::home), that is the site of the put.
+pub fn insert(meta: &mut Meta, Identity { root, descent, is_link }: Identity, home: Option<SiteId>) {
     let Descent { from, until, renames, trail, taken_by, left_by } = descent;
-    let renames = u64::from(is_link) << u32::BITS | u64::from(renames);
+    let home = home.map_or(0, |site| u64::from(site.0) + 1);
+    let renames = home << HOME_BIT | u64::from(is_link) << u32::BITS | u64::from(renames);
     let tags = Some(u64::from(left_by) << u32::BITS | u64::from(taken_by)).filter(|&tags| tags != 0);
     let numbers = [root, from, until, renames, trail].into_iter().chain(tags);
     meta.insert(KEY.into(), numbers.map(|it| format!("{it:016x}")).collect());
@@ -123,7 +138,13 @@ pub(crate) fn parse(name: &str, value: &str) -> Option<Option<Identity>> {
     let (taken_by, left_by) = (tags as u32, (tags >> u32::BITS) as u32);
     // An empty stretch would not even meet itself.
     let descent = Descent { from, until: until.max(from), renames: renames as u32, trail, taken_by, left_by };
-    Some(Some(Identity { root, descent, is_link: renames >> u32::BITS != 0 }))
+    Some(Some(Identity { root, descent, is_link: renames >> u32::BITS & 1 != 0 }))
+}
+
+/// The home that a rename or a link has brought along.
+pub fn home(meta: &Meta) -> Option<SiteId> {
+    let renames = u64::from_str_radix(meta.get(KEY)?.get(3 * DIGITS..4 * DIGITS)?, 16).ok()?;
+    ((renames >> HOME_BIT) as u8).checked_sub(1).map(SiteId)
 }
 
 /// What directories of version 6 have in the place of an identity.
@@ -168,7 +189,7 @@ mod tests {
         left.descent.left_by = rename_tag(leaving);
         for mut left in [left, moved(left, "log.1")] {
             let mut meta = Meta::new();
-            insert(&mut meta, left);
+            insert(&mut meta, left, None);
             left = take(&mut meta).unwrap();
             let taken = |by| moved(moved(at(5, 9), "log.1").brought_by(by), "log.2").descent;
             assert_eq!([leaving, other].map(|by| left.descent.meets(&taken(by))), [false, true]);
@@ -180,7 +201,8 @@ mod tests {
         let identity =
             Identity { is_link: true, ..moved(Identity::at(&Path::file("f").unwrap(), 5, 9), "a b") };
         let mut meta = Meta::new();
-        insert(&mut meta, identity);
+        insert(&mut meta, identity, Some(SiteId(0)));
+        assert_eq!(home(&meta), Some(SiteId(0)));
         assert_eq!((take(&mut meta), meta.len()), (Some(identity), 0));
         meta.insert(KEY.into(), "0123456789abcdef".into());
         assert_eq!((take(&mut meta), meta.len()), (None, 0));

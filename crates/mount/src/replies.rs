@@ -53,6 +53,7 @@ impl Attributes {
                 .last
                 .map(|last| last.time)
                 .max(*linked_at)
+                .map(|time| if stat.is_dir() { time } else { stat.writers.ctime(time) })
                 .map_or(mtime, |time| system_time(time as i64)),
             crtime: mtime,
             kind: file_type(stat.kind),

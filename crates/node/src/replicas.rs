@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use plait_core::{IndexJob, IndexOutcome, Input};
@@ -17,6 +17,9 @@ use crate::shared::Shared;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 const COUNT_EVERY: Duration = Duration::from_millis(50);
+/// How often a replica hears of the published cut, and saves what it has made of that.
+const TELL_EVERY: Duration = Duration::from_millis(200);
+const SAVE_EVERY: Duration = Duration::from_secs(5);
 
 /// Look-ups hold it for reading, so that none is under way when the replica's files are deleted.
 pub type Slot = Arc<RwLock<Option<Replica>>>;
@@ -82,10 +85,27 @@ impl Replicas {
             let left = unfinished.clone();
             let work = move || {
                 let mut folder = Folder { dir, is_sound: false };
-                for job in queue {
-                    let outcome = folder.run(&shared, &theirs, job);
-                    shared.handle(outcome.map(|outcome| Input::Index(shard, outcome)));
-                    left.fetch_sub(1, SeqCst);
+                let (mut told, mut saved) = (Instant::now(), Instant::now());
+                loop {
+                    match queue.recv_timeout(TELL_EVERY.saturating_sub(told.elapsed())) {
+                        Ok(job) => {
+                            let outcome = folder.run(&shared, &theirs, job);
+                            shared.handle(outcome.map(|outcome| Input::Index(shard, outcome)));
+                            left.fetch_sub(1, SeqCst);
+                        }
+                        Err(mpsc::RecvTimeoutError::Timeout) => {}
+                        Err(mpsc::RecvTimeoutError::Disconnected) => break,
+                    }
+                    if told.elapsed() >= TELL_EVERY {
+                        told = Instant::now();
+                        let replica = theirs.read();
+                        replica.iter().for_each(|replica| tell_published(&shared, replica));
+                        if saved.elapsed() >= SAVE_EVERY {
+                            saved = told;
+                            // If that fails, a restart only moves more ctimes.
+                            replica.iter().for_each(|replica| _ = replica.arrivals().save());
+                        }
+                    }
                 }
                 theirs.write().take();
             };
@@ -152,6 +172,7 @@ impl Folder {
         let opens = matches!(job, IndexJob::Open);
         let result = match job {
             IndexJob::Open => Replica::open(&self.dir)
+                .inspect(|replica| tell_published(shared, replica))
                 .map(|replica| Some(IndexOutcome::Opened(slot.write().insert(replica).frontier()))),
             IndexJob::Close => {
                 drop(slot.write().take());
@@ -171,6 +192,11 @@ impl Folder {
         }
         outcome_of(slot, result)
     }
+}
+
+fn tell_published(shared: &Shared, replica: &Replica) {
+    let (cut, now) = shared.published();
+    replica.arrivals().note_published(shared.me.site, &cut, now);
 }
 
 /// For a job that neither opens nor closes the replica.

@@ -217,6 +217,11 @@ impl Shared {
         self.core().replicas.slots()
     }
 
+    /// The site's newest cut, and the time by which the node had it.
+    pub fn published(&self) -> (Arc<plait_model::Cut>, plait_model::Time) {
+        (self.core().node.published().cloned().unwrap_or_default(), clocks(self.epoch).wall)
+    }
+
     pub fn vitals(self: &Arc<Self>) -> Vitals {
         self.step(|core, clocks| core.node.vitals(clocks))
     }

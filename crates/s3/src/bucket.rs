@@ -68,10 +68,10 @@ pub async fn open(
         opened => opened?,
     };
     if stat.path == key.path {
-        Ok(Some((Object::found(reader, stat, None), chunks)))
+        Ok(Some((stat.into(), chunks)))
     } else if reader.is_fixed() {
         let linked = Box::pin(reader.locate(&key.path, Last::Follow)).await?.linked;
-        Ok(Some((Object::found(reader, stat, linked), chunks)))
+        Ok(Some((Object::from(stat).through_links(linked), chunks)))
     } else {
         Box::pin(open(&reader.fixed().await?, key, offset, len)).await
     }

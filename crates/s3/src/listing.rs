@@ -133,7 +133,7 @@ impl Walk {
                     self.levels.push(below);
                 }
                 Some((key, entry)) => {
-                    return Ok(Some((key, Object::found(&keys.view, entry.stat, entry.linked))));
+                    return Ok(Some((key, Object::from(entry.stat).through_links(entry.linked))));
                 }
             }
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
-use plait_client::{Attrs, Kind, Meta, Reader, Stat};
+use plait_client::{Attrs, Kind, Meta, Stat};
 use plait_model::{OrderKey, Time, path};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{ETag, Timestamp};
@@ -17,7 +17,7 @@ const MOST_RUNS: usize = 32;
 /// The user metadata in which rclone keeps a file's mtime, and rclone and s3cmd its MD5. They trust those, since in S3
 /// no bytes change under an object's metadata.
 const CLIENTS_MTIME: &str = "mtime";
-const CLIENTS_CHECKSUMS: [&str; 2] = ["md5chksum", "s3cmd-attrs"];
+pub const CLIENTS_CHECKSUMS: [&str; 2] = ["md5chksum", "s3cmd-attrs"];
 
 /// What was computed from an object's bytes as they came. It is stored, as JSON, in the file's [`Stat::digests`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,8 +59,6 @@ pub struct Object {
     pub digests: Digests,
     /// The last change to a link on the key's way, if there is one.
     linked: Option<OrderKey>,
-    /// See [`plait_client::Session::unordered_until`].
-    unordered_until: Option<Time>,
 }
 
 impl From<Stat> for Object {
@@ -75,20 +73,14 @@ impl From<Stat> for Object {
             digests: stored.unwrap_or_else(|| Digests { etag: etag(), ..Digests::default() }),
             stat,
             linked: None,
-            unordered_until: None,
         }
     }
 }
 
 impl Object {
-    /// As `view` has found it, behind links that last changed at `linked`.
-    pub fn found(view: &Reader, stat: Stat, linked: Option<OrderKey>) -> Self {
-        Self { unordered_until: view.session().unordered_until(&stat), ..stat.into() }.through_links(linked)
-    }
-
-    /// As a key shows it that leads through links. That has an ETag and a time of its own: a client that took it for a
+    /// As a key shows it that leads through links which last changed at `linked`. That has an ETag and a time of its own: a client that took it for a
     /// copy of the file would move the file there by deleting it.
-    fn through_links(mut self, linked: Option<OrderKey>) -> Self {
+    pub fn through_links(mut self, linked: Option<OrderKey>) -> Self {
         if linked.is_some() {
             let (etag, mut md5) = (&self.digests.etag, Md5::new());
             md5.update(etag.as_bytes());
@@ -98,18 +90,29 @@ impl Object {
         Self { linked, ..self }
     }
 
+    pub fn is_linked(&self) -> bool {
+        self.linked.is_some()
+    }
+
     /// When its key last changed. Unlike an mtime, that never goes back when other bytes take the key.
     fn changed(&self) -> Time {
-        self.stat.last.max(self.linked).unwrap_or_default().time.max(self.unordered_until.unwrap_or_default())
+        self.stat
+            .last
+            .max(self.linked)
+            .unwrap_or_default()
+            .time
+            .max(self.stat.writers.unordered_until.unwrap_or_default())
     }
 
     pub fn modified(&self) -> Timestamp {
         timestamp(self.changed())
     }
 
-    /// Its own date is no proof if a late write may have changed it under that date.
+    /// Its own date is no proof if a late write may have changed it under that date. Behind a link no date is, since a
+    /// late write may have pointed that at an older file.
     pub fn is_unmodified_since(&self, date: &Timestamp) -> bool {
-        self.modified() < *date || (self.modified() == *date && self.unordered_until.is_none())
+        let is_ordered = self.stat.writers.unordered_until.is_none();
+        !self.is_linked() && (self.modified() < *date || (self.modified() == *date && is_ordered))
     }
 
     /// Its metadata, less what a client has stored about other bytes.

@@ -18,6 +18,6 @@ Only such a file can change without a later write. So its own date proves nothin
 
 **Cost.** With the date of such an object, `If-Modified-Since` and `If-Range` send all of it and `If-Unmodified-Since` fails, also if nothing has changed. A void write moves its date. A `Stat` is two bytes longer, or about ten for such a file.
 
-**Still open.** A late write can point a link on the key's way at an older file. The date then goes back, since nothing at the new target tells of the old one. To distrust every date behind a link would mend the conditions only, and fail them at a single site too. That was not built.
+**Links.** A late write can point a link on the key's way at an older file. The date then goes back, since nothing at the new target tells of the old one. So no date proves anything behind a link, also at a single site.
 
-**Test.** The case of this name. With `link` it is expected to fail.
+**Test.** The case of this name, also with `link`.

@@ -7,8 +7,10 @@ After the split the object had both lines, under the same date. `If-Modified-Sin
 
 **Promise.** `Last-Modified` is "when the key last changed", and a late write keeps the date only if one of the writers is at another site (docs/s3.md). In a split site any two machines acknowledge writes (docs/guarantees.md).
 
-**Cause.** `Writers::unordered_until` in crates/model/src/writers.rs leaves out the reader's own site, as if that showed its own writes in order. [The fix for other sites' writes](s3_counts_an_object_as_modified_by_a_late_write.md) left this case as it was.
+**Cause.** `Writers::unordered_until` in crates/model/src/writers.rs left out the reader's own site, as if that showed its own writes in order. [The fix for other sites' writes](s3_counts_an_object_as_modified_by_a_late_write.md) left this case as it was.
 
-**Fix.** Open. Validate with `If-None-Match`.
+**Fix.** An object's own date proves nothing once several sessions have written to it, at whatever sites.
 
-**Test.** The case of this name, expected to fail.
+**Cost.** `If-Modified-Since` with that date sends such an object again, and `If-Unmodified-Since` fails.
+
+**Test.** The case of this name.

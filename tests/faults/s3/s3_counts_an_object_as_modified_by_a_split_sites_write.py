@@ -1,4 +1,3 @@
-# xfail
 """Two of a site's five nodes are split off, and acknowledge an append. The majority takes a later one, and an S3 client notes the
 object's date. Once the split has healed, no condition on that date may say "not modified". In the control there is no split."""
 

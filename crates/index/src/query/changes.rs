@@ -10,7 +10,6 @@ use plait_model::{Position, path};
 use rustc_hash::FxHashMap;
 
 use super::page::{Pager, item_bytes};
-use crate::content::into_inode;
 use crate::error::Result;
 
 use crate::history::Reader;
@@ -72,7 +71,7 @@ impl<'a> Watchers<'a> {
         let since = &before.sight.view.cut;
         let gap_at = |name: &[u8]| gaps.iter().take(MOST_GAPS).find(|gap| gap.contains(key::path_of(name)));
         let add = |pager: &mut Pager<Event>, name: &[u8], version: Arc<Version>| -> Result<()> {
-            Report { decided_by: version.positions.clone(), event: Some(event(name, version)?) }
+            Report { decided_by: version.positions.clone(), event: Some(event(now, name, version)?) }
                 .add_to(pager);
             Ok(())
         };
@@ -131,7 +130,7 @@ impl<'a> Watchers<'a> {
             && is_shared(&own)
             && sifted.as_ref().is_none_or(|sifted| is_touched(&sifted.difference))
         {
-            report(before, &own, now.version(&own)?)?.add_to(&mut pager);
+            report((before, now), &own, now.version(&own)?)?.add_to(&mut pager);
             if pager.is_full() {
                 return pager.finish(Some(&own));
             }
@@ -139,7 +138,8 @@ impl<'a> Watchers<'a> {
 
         let Some(sifted) = sifted else {
             return pager.walk(now.table, |pager, name, cursor| {
-                let wanted = is_shared(name).then(|| report(before, name, now.version_at(name, cursor)?));
+                let wanted =
+                    is_shared(name).then(|| report((before, now), name, now.version_at(name, cursor)?));
                 wanted.transpose()?.unwrap_or_default().add_to(pager);
                 Ok(())
             });
@@ -175,7 +175,7 @@ impl Sifted {
         for &(_, at) in own.iter().take_while(|&&(arc, _)| Some(arc) == share.arc()) {
             let name = difference.name(at);
             if !reports.contains_key(name) {
-                reports.insert(name.into(), report(before, name, now.version(name)?)?);
+                reports.insert(name.into(), report((before, now), name, now.version(name)?)?);
             }
             reports[name].add_to(&mut pager);
             if pager.is_full() {
@@ -186,7 +186,7 @@ impl Sifted {
     }
 }
 
-fn report(before: Option<Reader>, name: &[u8], version: Arc<Version>) -> Result<Report> {
+fn report((before, now): (Option<Reader>, Reader), name: &[u8], version: Arc<Version>) -> Result<Report> {
     let changed = match before {
         Some(before) if !has_changed(before, name, &version)? => return Ok(Report::default()),
         Some(_) => true,
@@ -194,14 +194,14 @@ fn report(before: Option<Reader>, name: &[u8], version: Arc<Version>) -> Result<
     };
     let mut report = Report { event: None, decided_by: version.positions.clone() };
     if changed {
-        report.event = Some(event(name, version)?);
+        report.event = Some(event(now, name, version)?);
     }
     Ok(report)
 }
 
-fn event(name: &[u8], version: Arc<Version>) -> Result<Event> {
+fn event(now: Reader, name: &[u8], version: Arc<Version>) -> Result<Event> {
     let path = key::checked_path(name)?;
-    Ok(Event { stat: into_inode(version).map(|inode| inode.into_stat(path.clone())), path })
+    Ok(Event { stat: now.stat_of(version, path.clone()), path })
 }
 
 fn has_changed(before: Reader, name: &[u8], version: &Version) -> Result<bool> {

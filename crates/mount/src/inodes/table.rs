@@ -23,7 +23,9 @@ use crate::version::Version;
 /// `now` may have been found before an operation of this mount was stamped or, if it is being written, queued.
 pub(super) fn update(name: &mut Stat, now: &Stat, is_being_written: bool) {
     let (old, new) = (name.lineage, now.lineage);
+    let writers = name.writers;
     name.clone_from(now);
+    name.writers.keep_arrival(writers);
     if new.born == UNSTAMPED {
         name.lineage.born = old.born;
     }
