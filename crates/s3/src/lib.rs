@@ -15,6 +15,7 @@ mod error;
 mod guard;
 mod key;
 mod listing;
+mod md5s;
 mod metadata;
 mod object;
 mod receive;

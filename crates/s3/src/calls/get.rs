@@ -15,8 +15,8 @@ use crate::bucket::{self, Bucket, Chunks};
 use crate::conditions::{self, Conditions};
 use crate::error::{Error, Result, ensure, error};
 use crate::key::Key;
-use crate::metadata;
 use crate::object::Object;
+use crate::{md5s, metadata};
 
 /// What `GetObject` and `HeadObject` have in common.
 struct Wanted<'a> {
@@ -101,6 +101,10 @@ impl Wanted<'_> {
         let Some((mut object, chunks)) = self.open(bucket).await? else {
             return Err(bucket.lacks_key().await);
         };
+        let md5 = match self.has_body {
+            true => None,
+            false => Box::pin(md5s::of(&bucket.reader.latest(), &mut object)).await?,
+        };
         let (mut headers, mut date) = (HeaderMap::with_capacity(8), Vec::new());
         _ = object.modified().format(TimestampFormat::HttpDate, &mut date);
         set(&mut headers, header::LAST_MODIFIED, date);
@@ -123,8 +127,10 @@ impl Wanted<'_> {
             set(&mut headers, "x-amz-checksum-type", checksum.kind().as_str());
             set(&mut headers, checksum.algorithm.header(), checksum.value);
         }
+        let mut meta = object.into_meta();
+        md5.inspect(|md5| md5.add_to(&mut meta));
         Ok(Found {
-            metadata: Some(metadata::to_response(object.into_meta(), &mut headers)),
+            metadata: Some(metadata::to_response(meta, &mut headers)),
             headers,
             content_range: span
                 .filter(|_| len > 0)
