@@ -2,7 +2,6 @@
 
 import json
 import os
-import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta, timezone
@@ -11,7 +10,7 @@ import plait
 import pytest
 from conftest import running
 from harness import eventually, noise, run
-from mounts import mounted
+from mounts import mounted, opened
 from test_lost import apart, await_freeing, freed
 
 SITES = ("arden", "brisk")
@@ -184,13 +183,16 @@ def test_times_and_mistakes(cluster, container):
 
 
 def test_conflicts_are_listed_and_each_side_can_be_read(cluster, container, tmp_path):
-    def execute(site, statement):
-        with mounted(cluster, site, container, tmp_path / f"{site}{len(statement)}") as top:
-            database = sqlite3.connect(top / "db", isolation_level=None)
-            database.execute(statement)
-            database.close()
+    def write(site, pages):
+        with (
+            mounted(cluster, site, container, tmp_path / f"{site}{len(pages)}") as top,
+            opened(top / "db") as file,
+        ):
+            for number, text in pages.items():
+                os.pwrite(file, text.encode(), 5 * number)
+                os.fsync(file)
 
-    execute("arden", "create table t(site)")
+    write("arden", dict.fromkeys(range(3), "....."))
     cluster.run("arden", "flush", container)
     with cluster.connect("arden", container) as arden, cluster.connect("brisk", container) as brisk:
         for turn, (first, second) in enumerate([(arden, brisk), (brisk, arden)] * 5):
@@ -199,7 +201,7 @@ def test_conflicts_are_listed_and_each_side_can_be_read(cluster, container, tmp_
         with apart(cluster):
             for session in (arden, brisk):
                 site = session.site
-                execute(site, f"insert into t values('{site}')")
+                write(site, {0: site, 1 + SITES.index(site): site})
                 session.put_many({"both": site.encode(), site: b"alone", f"{site}.tmp/{site}": b""})
                 session.append("log", site.encode())
                 session.append("both", b"!")
@@ -213,8 +215,7 @@ def test_conflicts_are_listed_and_each_side_can_be_read(cluster, container, tmp_
         assert set(found) == {"both", "db", "result"}
         for side in found["db"]:
             with arden.at(side, side.site) as past:
-                past.download("db", tmp_path / "side")
-            assert sqlite3.connect(tmp_path / "side").execute("select * from t").fetchall() == [(side.site,)]
+                assert past.get("db") == {"arden": b"ardenarden.....", "brisk": b"brisk.....brisk"}[side.site]
     for site in SITES:
         both = lines(cluster, site, "conflicts", container)[0]
         sides = [("--at", it["time"], "--side", it["site"]) for it in both["sides"]]
