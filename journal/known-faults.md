@@ -10,7 +10,7 @@ The numbers are those in the names of cases, such as `k06_*`. The [README](../do
 | K1, K4 | Simulated flushes were lost, and a copy was freed too early | Errors of the oracle |
 | K2, K3, K5 | Simulated writes neither show nor are listed | Some fixed, some the oracle's; [the rest is open](open-findings.md) |
 | K6, K156 | An unacknowledged delete voids flushed appends | Mostly fixed; [a lost confirmation at a site of two, and some pairs of faults, are left](stale-writes.md#what-is-left) |
-| K7, K132 | SQLite at two sites | Open; a fix is left to try ([how](no-fix.md#sqlite-at-two-sites)) |
+| K7, K132 | SQLite at two sites | Fixed, by [a refusal](databases.md) |
 | K8 | LMDB or WAL in two mounts | Fixed within a site, by a refusal |
 | K9 | An unseen `RWF_APPEND` | Open; a fix is left to try ([how](no-fix.md#an-unseen-rwf_append)) |
 | K10, K11, K13 to K15, K136 | Half a Python file is saved | Open; earlier guesses lost files |

@@ -9,7 +9,7 @@ An argument stands only if every way out breaks one of the [five promises](../do
 
 | Id | Bug | Verdict |
 | --- | --- | --- |
-| K7 | [SQLite at two sites](#sqlite-at-two-sites) | Falls |
+| K7 | [SQLite at two sites](#sqlite-at-two-sites) | Falls, and is fixed |
 | K9 | [An unseen `RWF_APPEND`](#an-unseen-rwf_append) | Falls |
 | K21 | [A flush beside a rolled-back node](#a-flush-beside-a-rolled-back-node) | Falls |
 | K62 | [One older disk](#one-older-disk) | Falls |
@@ -29,11 +29,7 @@ Most that fall have one flaw. They show that two runs look alike and need differ
 
 **Attempt.** The second step holds, and the first does not. SQLite asks for an exclusive lock before it writes, and nothing says that both sites must grant it.
 
-**Left to try.** Give each file one site for its exclusive `fcntl` locks: that of the record which began the file. Every site that shows the file knows it, with no message. Elsewhere such a lock fails with `ENOLCK`.
-The owner hands the file over, when asked, by a record that follows all that its holders wrote. A shared lock at another site must read one view, in which the owner held no exclusive lock.
-Two sites that each create the database have two files, of which one wins whole.
-
-**Cost.** A lock waits for a round trip when it changes sites, and in a partition only the owner commits. The present test wants both commits to succeed, which nothing can give. It should ask that each confirmed row is kept.
+**Fixed.** [One site writes a database](databases.md).
 
 ## An unseen `RWF_APPEND`
 

@@ -8,6 +8,11 @@ use plait_protocol::wire::client::Call;
 use crate::{Result, Session, Token};
 
 impl Session {
+    /// Its site's number in its zone.
+    pub fn site_id(&self) -> Option<plait_model::SiteId> {
+        self.port().inspect(crate::port::Machine::site)
+    }
+
     /// Makes the session see, and depend on, every write to the container that its site has acknowledged.
     async fn gather(&self, timeout: Duration) -> Result<()> {
         self.port().drain(timeout).await?;

@@ -1,8 +1,9 @@
 //! What one of the mount's own operations makes of a file, by the same rules as the index.
 
 use plait_client::{Kind, Path, Stat};
+use plait_model::lost::vacant;
 use plait_model::query::Lineage;
-use plait_model::{OrderKey, Time};
+use plait_model::{OrderKey, Time, origin};
 
 use crate::backlog::Edit;
 
@@ -49,13 +50,15 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
     };
     let (mut stat, stamps_mtime) = match edit {
         Edit::Put(attrs, data) => {
-            let stat = Stat {
+            let mut stat = Stat {
                 size: data.len() as u64,
                 mtime: attrs.mtime.unwrap_or_default(),
                 mode: attrs.mode.unwrap_or(attrs.kind.default_mode()),
                 meta: attrs.meta.clone(),
                 ..new(attrs.kind)
             };
+            stat.lineage.origin = origin::take(&mut stat.meta);
+            vacant::remove(&mut stat.meta);
             (Some(stat), Some(attrs.mtime.is_none()))
         }
         Edit::Append(data) => resized(old, &|size| size + data.len() as u64),
@@ -83,6 +86,7 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
         }
         if *edit == Edit::Rewrite {
             (stat.lineage.rewritten, stat.lineage.readmitted) = (UNSTAMPED, None);
+            stat.writers.home = None;
         }
     }
     Prediction { stat, stamps_mtime, begins_file: begins_file || *edit == Edit::Rewrite, is_unsure: false }

@@ -1,13 +1,9 @@
-# SQLite is not safe at two sites
+# Two sites corrupted one SQLite database
 
-**Open.** The argument below was taken to show that no fix exists. [One is left to try](../../no-fix.md#sqlite-at-two-sites).
+**How it showed.** Two sites each committed a row to one database. Afterwards it had one of them, or was corrupt. Two that each created it mixed their pages.
 
-**How it shows.** Two sites each commit a row to one database. Afterwards it has one of them, or is corrupt.
+**Cause.** Locks hold within a site, and both commits rewrite the same pages. No order of the two writes gives a page with both rows.
 
-**Cause.** Locks hold within a site, and both commits rewrite the same pages.
+**Fix.** [One site writes a database](../../databases.md), and the others are refused. This was long taken to have no fix, on the ground that a site that is cut off must take every commit.
 
-**Proof.** During a partition a site cannot tell whether the other is writing the database. If the other is not, the promise that local writes go on makes it take the commit. So it also takes it if the other is.
-Each commit then sets the same bytes to its own values, and no order of the two writes gives a page with both rows. Only SQLite could merge them.
-`plait conflicts` lists the file, and history has each side.
-
-**Test.** The test of this name in `tests/test_known_mount_issues.py`, expected to fail.
+**Test.** `tests/test_databases_at_two_sites.py`.

@@ -12,6 +12,11 @@ pub fn insert(meta: &mut Meta, pieces: &[Piece]) {
     meta.insert(KEY.into(), format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&codec::encode(&pieces))));
 }
 
+/// For a put of no bytes, which must not pass for a repeat of another writer's.
+pub fn insert_unique(meta: &mut Meta, writer: crate::SessionId) {
+    meta.insert(KEY.into(), format!("{writer:016x}"));
+}
+
 /// `None` for a user's metadata.
 pub(crate) fn parse(name: &str, value: &str) -> Option<u64> {
     (name == KEY && value.len() == 16).then(|| u64::from_str_radix(value, 16).ok())?

@@ -15,7 +15,7 @@ use std::time::{Instant, SystemTime};
 
 use fuser::Errno;
 use plait_client::{Kind, Path, Stat};
-use plait_model::{OrderKey, SessionId, Time, incarnation};
+use plait_model::{OrderKey, SessionId, Time, incarnation, origin};
 
 pub use self::directory::Anchor;
 use self::directory::Directory;
@@ -234,7 +234,8 @@ impl Inode {
         let same = is_same_file(self.stat.lineage.born, now)
             || is_same_file(old, now)
             || new == UNSTAMPED
-            || (old == UNSTAMPED && is_own);
+            || (old == UNSTAMPED && is_own)
+            || origin::renews(now, &self.stat);
         self.stat.kind == now.kind
             && (same || (!self.has_had_linked_names && (self.open.handles() == 0 || now.kind != Kind::File)))
     }

@@ -1,6 +1,7 @@
 //! File locks. The mount decides among its own programs, and the site among mounts.
 
 mod closing;
+mod databases;
 mod held;
 mod keys;
 mod losses;
@@ -220,6 +221,9 @@ impl Volume {
             // As in Linux, or two that convert at once would wait for each other.
             self.unlock(target, move |other| other.id == owner.id, want).await?;
         }
+        if lowers {
+            self.end_commit(target, |other| other.id == owner.id, want);
+        }
         let mut patience = Patience::new(target.0, timeout);
         let acquire = async {
             for attempts in 0.. {
@@ -251,7 +255,10 @@ impl Volume {
         match result {
             Ok(()) if lowers => self.give_up(target, |_| ()).await,
             Ok(()) => {
-                let refusing = tokio::time::timeout(timeout, self.refuse_second_mapping(target, want));
+                let refusing = tokio::time::timeout(timeout, async {
+                    self.admit_to_database(target, want).await?;
+                    self.refuse_second_mapping(target, want).await
+                });
                 let Err(errno) = refusing.await.unwrap_or(Err(Errno::ENOLCK)) else { return Ok(()) };
                 let unlocking = self.unlock(target, move |other| other.id == owner.id, want);
                 _ = tokio::time::timeout(timeout, unlocking).await;
@@ -275,6 +282,9 @@ impl Volume {
     ) -> impl Future<Output = Result<()>> + use<F> {
         let is_affected = self.locks.is_held(target, |owner, held| whose(owner) && held.overlaps(&span));
         let has_room = self.locks.has_room_to_split(target, &whose, span);
+        if has_room {
+            self.end_commit(target, &whose, span);
+        }
         let unlocking =
             (is_affected && has_room).then(|| self.give_up(target, move |owners| owners.remove(whose, span)));
         async move {

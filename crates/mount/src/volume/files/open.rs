@@ -77,15 +77,21 @@ impl Volume {
         let _pin = self.pin_name(parent, name).await;
         let path = self.vacancy(parent, name).await?;
         let is_exclusive = flags.contains(OFlags::EXCL);
+        let mut put = self.part_of_database(&path, mode);
         let (claim, _parent) = match is_exclusive {
             true => (Some(self.claim(parent, &path).await?), None),
-            false => match self.claim_loosely(parent, &path).await {
+            false => match if put.is_some() {
+                self.claim(parent, &path).await.map(Some)
+            } else {
+                self.claim_loosely(parent, &path).await
+            } {
                 Err(Errno::EEXIST) if is_last_try => (None, Some(self.hold_parent(parent, &path).await?)),
                 Err(Errno::EEXIST) => return Err(Errno::ESTALE),
                 claim => (claim?, None),
             },
         };
-        let (node, file) = self.begin_file(&path, mode, flags)?;
+        put.take_if(|_| claim.is_none());
+        let (node, file) = self.begin_file(&path, mode, flags, put)?;
         // Its first operation goes to whatever has the path, so what is put there after this call must sort above it.
         let written = file.written()?;
         if let Some(claim) = claim {
@@ -95,9 +101,15 @@ impl Volume {
         Ok((node, file))
     }
 
-    fn begin_file(self: &Arc<Self>, path: &Path, mode: u16, flags: OFlags) -> Result<(Node, OpenFile)> {
-        let edits = if flags.intersects(OFlags::EXCL | OFlags::TRUNC) {
-            vec![Edit::Put(Attrs { mode: Some(mode), ..Attrs::default() }, Vec::new())]
+    fn begin_file(
+        self: &Arc<Self>,
+        path: &Path,
+        mode: u16,
+        flags: OFlags,
+        put: Option<Attrs>,
+    ) -> Result<(Node, OpenFile)> {
+        let edits = if put.is_some() || flags.intersects(OFlags::EXCL | OFlags::TRUNC) {
+            vec![Edit::Put(put.unwrap_or(Attrs { mode: Some(mode), ..Attrs::default() }), Vec::new())]
         } else {
             // A put would erase what others who create the file at the same time have written.
             let chmod = Edit::SetAttrs { mode: Some(mode), mtime: None, meta: BTreeMap::new() };

@@ -19,6 +19,8 @@ pub struct Held {
     pub closing: Option<u64>,
     /// The file had this lineage and size while the lock still stood.
     pub read: Option<(Lineage, u64)>,
+    /// The lineage and size in which another site's [database](super::databases) was locked for reading.
+    pub committed: Option<(Lineage, u64)>,
     /// A database's [mark of use](super::shared_memory), held here without a break since no other mount had it.
     pub first_use: Option<Span>,
 }
@@ -94,6 +96,7 @@ impl Held {
     /// Keeps only what an owner has. Spans that the owners have joined become one.
     pub fn trim(&mut self) {
         self.first_use.take_if(|mark| !self.owners.any(|_, span| span.overlaps(mark)));
+        self.committed.take_if(|_| !self.owners.spans().any(super::databases::is_read));
         self.granted.retain(|_, granted| {
             granted.sort_unstable();
             let mut kept = Vec::new();

@@ -13,6 +13,7 @@ impl Volume {
     /// Fails unless the file's locks still stood when it was as `stat` describes. That takes no clock, and one
     /// question for each state in which the file is read.
     pub(in crate::volume) async fn confirm_read(&self, ino: u64, stat: &Stat) -> Result<()> {
+        self.check_committed(ino, stat)?;
         self.lock_successor(ino).await?;
         let state = Some((stat.lineage, stat.size));
         for kind in ON_FILES {

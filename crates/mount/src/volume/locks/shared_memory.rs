@@ -8,9 +8,9 @@ use super::{Target, lock_errno};
 use crate::errors::{Result, warn};
 use crate::volume::Volume;
 
-const LMDB_IN_USE: Span = Span::new(0, 0, false);
-const LMDB_MAGIC: u32 = 0xBEEF_C0DE;
-const SQLITE_IN_USE: Span = Span::new(128, 128, false);
+pub(super) const LMDB_IN_USE: Span = Span::new(0, 0, false);
+pub(super) const LMDB_MAGIC: u32 = 0xBEEF_C0DE;
+pub(super) const SQLITE_IN_USE: Span = Span::new(128, 128, false);
 
 impl Volume {
     /// Follows the grant of `span`, so that of two mounts which come at once, at least one finds the other. One that
