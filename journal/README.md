@@ -8,6 +8,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [A commit by rename costs packets](packets-of-a-commit.md)
 - [A commit by rename in a pipeline](pipelined-commits.md)
 - [A crowd at one path takes turns](crowds.md)
+- [A ctime follows a change's arrival](ctime.md)
 - [A directory's mtime is derived when it is read](directory-times.md)
 - [A file's rename reads once, from two shards](commit-by-rename.md)
 - [A lane changes keeper without a pause](moving-a-lane.md)
@@ -79,6 +80,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [One node for a large server: an inbox instead of several nodes](large-servers.md)
 - [One position for all logs of a lane](many-writers-of-one-file.md)
 - [One seal for an acknowledgement](one-seal.md)
+- [One site writes a database](databases.md)
 - [Open findings](open-findings.md)
 - [Other sites keep their second copies eager](second-copies.md)
 - [Pace syncs and messages by load, and give links a wide first window](pacing.md)
