@@ -207,7 +207,8 @@ def describe_the_past(deployment, site):
     def version(path, change, *options):
         read = ("cat", f"sample/{path}", "--at", change["time"], *options)
         text = None if change.get("removes") else deployment.text(site, *read)
-        return [path, change["time"], change["site"], change["change"], text]
+        # Releases up to 0.13.0 spelt a stamp's zone as Z.
+        return [path, change["time"].replace("-00:00", "Z"), change["site"], change["change"], text]
 
     sides = [(it["path"], side) for it in rows("conflicts") for side in it["sides"]]
     ids = [it["id"] for it in rows("lost")]

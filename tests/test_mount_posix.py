@@ -67,8 +67,13 @@ def test_attributes_are_the_same_through_another_mount(mount):
         return {name: (it.st_mode, it.st_size, it.st_mtime_ns, it.st_ctime_ns) for name, it in stats.items()}
 
     before = describe(here)
-    there = mount("brisk", "--after", os.getxattr(here, "user.plait.token").decode())
-    assert describe(there) == before == describe(here)
+    token = os.getxattr(here, "user.plait.token").decode()
+    beside, there = mount("arden", "--after", token), mount("brisk", "--after", token)
+    assert describe(beside) == before == describe(here)
+    # At another site, a ctime follows the change's arrival.
+    elsewhere = describe(there)
+    assert {name: it[:3] for name, it in elsewhere.items()} == {name: it[:3] for name, it in before.items()}
+    assert all(elsewhere[name][3] >= it[3] for name, it in before.items())
     assert before["f"][:3] == (stat.S_IFREG | 0o751, 4, 1_234_567_890_123_456_789)
     assert (before["empty"][0], before["dangling"][2]) == (stat.S_IFDIR | 0o700, 5)
     assert os.readlink(there / "dangling") == "/no/such"

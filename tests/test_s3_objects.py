@@ -54,7 +54,10 @@ def test_a_file_is_the_same_through_s3_and_python(s3_cluster, bucket):
     assert bucket.head("run/a b+ü")["ContentType"] == "text/x-sam"
     assert bucket.get_object(Key="theirs", ResponseContentType="text/plain")["ContentType"] == "text/plain"
     head = bucket.head("theirs")
-    assert (head["Metadata"], head["MissingMeta"], bucket.get("link")) == ({"kit": "v2"}, 1, b"ACGT")
+    md5 = hashlib.md5(b"ACGT")
+    sums = {"md5chksum": base64.b64encode(md5.digest()).decode(), "s3cmd-attrs": f"md5:{md5.hexdigest()}"}
+    assert (head["Metadata"], head["MissingMeta"], bucket.get("link")) == ({"kit": "v2", **sums}, 1, b"ACGT")
+    assert not sums.keys() & bucket.head("link")["Metadata"].keys()
     with refused("InvalidRequest"):
         bucket.put("link/below")
 
