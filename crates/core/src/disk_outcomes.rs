@@ -46,8 +46,8 @@ impl Node {
             Outcome::TermsSaved { id } => {
                 self.terms.saved(id).into_iter().for_each(|it| self.primaries.copied(cx, it))
             }
-            Outcome::NoteChanged { node, id } => {
-                let deferred = self.voter.absences.changed(cx, node, id);
+            Outcome::AttendanceSaved { id } => {
+                let deferred = self.voter.absences.saved(cx, id);
                 deferred.into_iter().for_each(|(from, message)| self.receive(from, message))
             }
             Outcome::Damaged { lane, range } => {

@@ -206,11 +206,21 @@ impl Node {
                 relay::pass_on(cx, from, to, Message::CutterCall { from, forwarded: false, cutter_call })
             }
             Message::AskTime(id) => home::tell_time(cx, from, id),
-            Message::ReadBarrier(ReadBarrier::Ask { notes, .. }) if self.home.doubts.knows_erased(&notes) => {
+            Message::Absences(message) => {
+                self.voter.absences.receive(cx, from, &message);
+                self.home.doubts.exclusion.receive(cx, from, &message);
             }
-            Message::ReadBarrier(ReadBarrier::Ask { id, container, ends_doubts, .. }) => {
+            Message::ReadBarrier(ReadBarrier::Ask { id, container, ends_doubts, exclusions }) => {
                 let own = (self.home.lanes(), self.home.locks.has_pending_writes());
-                read_barrier::answer(cx, &self.primaries, own, (from, id), container, ends_doubts)
+                read_barrier::answer(
+                    cx,
+                    &self.primaries,
+                    own,
+                    (from, id),
+                    container,
+                    ends_doubts,
+                    &exclusions,
+                )
             }
             Message::ReadBarrier(ReadBarrier::Count { id, with_cut, survey }) => {
                 self.home.count(cx, &self.primaries, from, id, with_cut, survey)

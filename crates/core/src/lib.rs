@@ -52,6 +52,7 @@ use self::lane::primary::Primaries;
 use self::lane::tails::TailRecovery;
 use self::lane::terms::TermKeeper;
 use self::lane::unheard::Unheard;
+use self::round::absences::{self, AbsenceKeeper};
 use self::round::relay::Relay;
 use self::round::topologies::Topologies;
 use self::round::voter::Voter;
@@ -107,9 +108,10 @@ impl Node {
     /// In a `placed` zone, every [`plait_model::NodeId`] has its site's id within that.
     pub fn in_zone(placed: Option<ZoneId>, mut setup: Setup, clocks: Clocks) -> Self {
         let (replicas, had_data) = (std::mem::take(&mut setup.replicas), setup.disk.cut.is_some());
-        let (counts, notes) = (std::mem::take(&mut setup.disk.counts), std::mem::take(&mut setup.disk.notes));
-        let terms = std::mem::take(&mut setup.disk.terms);
+        let (counts, terms) = (std::mem::take(&mut setup.disk.counts), std::mem::take(&mut setup.disk.terms));
+        let (attendance, is_proven) = (absences::recover(&mut setup.disk), setup.disk.is_proven);
         let mut cx = Context::new(setup, placed, clocks);
+        let absences = AbsenceKeeper::new(&mut cx, attendance, is_proven);
         let (mut primaries, mut shards) = (Primaries::default(), Shards::default());
         replicas.into_iter().for_each(|shard| shards.open(&mut cx, shard));
         let (guard, home) = (Guard::new(&mut cx, counts), Home::new(&mut cx, &mut primaries));
@@ -135,7 +137,7 @@ impl Node {
             repairer: Repairer::default(),
             shards,
             reclaimer: Reclaimer::new(&cx),
-            voter: Voter::new(&mut cx, had_data, notes),
+            voter: Voter::new(&mut cx, had_data, absences),
             member: Member::new(&cx),
             relay: Relay::default(),
             cut_demand: CutDemand::default(),
@@ -329,9 +331,7 @@ impl Node {
         self.guard.tick(cx, &self.voter);
         self.unheard.tick(cx);
         self.home.tick(cx, &mut self.voter);
-        let ends = self.home.lanes().map(|lane| (lane, self.primaries.get(lane).map_or(0, |it| it.next())));
-        let is_witness = self.voter.is_witness(cx);
-        self.voter.absences.tick(cx, is_witness, ends);
+        self.voter.tick(cx);
         let (leases, writes) = (&mut self.home.leases, &mut self.home.writes);
         self.member.tick(cx, leases, |prepared_floor| writes.borrowed(prepared_floor));
         self.topologies.tick(cx, quorate, self.cutter.is_some());

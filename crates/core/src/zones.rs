@@ -36,6 +36,7 @@ impl Node {
     pub fn note_restore(&mut self) {
         self.cx.note_restore();
         self.voter.is_on_a_copy = true;
+        self.voter.absences.note_restore(&mut self.cx);
     }
 
     /// Whether the main zone's node has more than a backup's word for the topology and for the revocations.

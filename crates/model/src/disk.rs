@@ -1,10 +1,13 @@
 //! What a node asks of its disk, and what the disk reports. Jobs may finish in any order.
 
+pub mod absences;
+
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::absences::Attendance;
 use crate::access::{Counts, Policy};
 use crate::archived::{self, Archived};
 use crate::batch::{Batch, Outline};
@@ -15,13 +18,10 @@ use crate::ranges::LaneRanges;
 use crate::retained::Pledged;
 use crate::terms::Terms;
 use crate::usage::{Judged, Region};
-use crate::{Cut, LaneId, NodeId, Offset, Ranges, Topology};
+use crate::{Cut, LaneId, Offset, Ranges, Topology};
 
 /// Pairs a job with its outcome.
 pub type JobId = u64;
-
-/// The absent nodes on which a disk has a note, each with a number that no other note has.
-pub type Notes = BTreeMap<NodeId, u64>;
 
 /// What a disk holds when its node starts. All of it is synced.
 #[derive(Debug, Default)]
@@ -40,8 +40,10 @@ pub struct Recovered {
     pub elsewhere: Elsewhere,
     pub counts: Counts,
     pub terms: Terms,
-    /// Only those that were stored on this very disk, and not copied to it.
-    pub notes: Notes,
+    /// `None` on a disk that has never stored it.
+    pub attendance: Option<Attendance>,
+    /// The machine's memory shows that this and the cut are the last that the node has stored. A reboot ends that.
+    pub is_proven: bool,
 }
 
 /// Bytes of a lane in which no block is needed any more, and the rest. Headers and indexes always stay.
@@ -189,9 +191,11 @@ pub enum Job {
     SaveTopology(Arc<Topology>),
     SaveElsewhere(Arc<Elsewhere>),
     SaveCounts(Arc<Counts>),
-    /// Only one of these two may be under way for a node.
-    StoreNote(NodeId),
-    EraseNote(NodeId),
+    /// Like `SaveCut`. The disk can be proven from the first of these on.
+    SaveAttendance {
+        id: JobId,
+        attendance: Arc<Attendance>,
+    },
     /// Like `SaveCut`.
     SavePledge {
         id: JobId,
@@ -248,10 +252,8 @@ pub enum Outcome {
     PledgeSaved {
         id: JobId,
     },
-    /// Answers both jobs on notes. There is no `id` if the note is erased, or may not have been stored.
-    NoteChanged {
-        node: NodeId,
-        id: Option<u64>,
+    AttendanceSaved {
+        id: JobId,
     },
     /// These batches failed their checksums, on a read or in the background scrub, and are no longer held.
     Damaged {

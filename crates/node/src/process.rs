@@ -18,6 +18,8 @@ use crate::shared::Shared;
 use crate::threads::Threads;
 use crate::{metrics, replicas, timer, upgrade, zones};
 
+/// Its files last until the machine reboots.
+const MEMORY: &str = "/dev/shm";
 const RETENTION: Duration = Duration::from_secs(600);
 const REPAIR_AFTER: Duration = Duration::from_secs(30);
 
@@ -76,7 +78,11 @@ impl Process {
                 node.take_outcome(outcome);
             }
         };
-        let (store, mut disk) = Store::open(dir, &upgrade::owner(config), options, report)?;
+        let owner = upgrade::owner(config);
+        let zone = placed.map_or(String::new(), |zone| format!("-{}", zone.0));
+        let name = format!("plait-{}-{}-{}{zone}", owner.cluster, me.site.0, me.number);
+        let options = Options { proof: Some(Path::new(MEMORY).join(name)), ..options };
+        let (store, mut disk) = Store::open(dir, &owner, options, report)?;
         if placed.is_some() {
             disk.policy.join(&config.identity.policy());
         } else {

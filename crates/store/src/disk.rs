@@ -39,7 +39,7 @@ pub struct Disk {
     ballast: Ballast,
     pub cached: Cached,
     pub calls: Calls,
-    registers: Registers,
+    pub registers: Registers,
     /// The last that it was asked to save.
     pub cut: Mutex<Arc<Cut>>,
     /// Open files, by segment id.
@@ -229,7 +229,7 @@ impl Disk {
             if self.is_broken() {
                 continue;
             }
-            match self.attempt(|| register.store(&value)) {
+            match self.attempt(|| register.store(&value)).and_then(|()| self.registers.note_saved::<T>()) {
                 Ok(()) => done.into_iter().for_each(|outcome| self.report_durable(outcome)),
                 Err(Fault::Broken(reason)) => self.take_out_of_service(reason),
                 Err(Fault::NoRoom) if self.rest(RETRY) => {

@@ -13,12 +13,12 @@ mod disk;
 mod error;
 mod identity;
 mod lane;
-mod notes;
 mod options;
 pub mod original;
 mod pack;
 mod pool;
 mod precedence;
+mod proof;
 mod read;
 mod recover;
 mod register;
@@ -73,8 +73,7 @@ impl Store {
         let ballast = Ballast::new(&directory.lanes());
         let options = options.fitted_to(dir).map_err(Error::at(dir))?;
         let failed = |error| directory.after_failed_recovery(error);
-        let (registers, stored) = Registers::open(dir).map_err(failed)?;
-        let notes = notes::recover(dir, owner.node.site).map_err(Error::at(dir)).map_err(failed)?;
+        let (registers, stored) = Registers::open(dir, options.proof.as_deref()).map_err(failed)?;
         directory::sync(dir).map_err(Error::at(dir)).map_err(failed)?;
         let lanes = recover::lanes(&directory.lanes()).map_err(failed)?;
         let held = (lanes.iter().map(|lane| (lane.id, lane.held_anywhere())))
@@ -94,7 +93,7 @@ impl Store {
         ));
         *disk.cut.lock() = stored.cut.clone().unwrap_or_default().into();
         upkeep::start(&disk);
-        Ok((Store { disk }, Recovered { held, compacted, notes, ..stored }))
+        Ok((Store { disk }, Recovered { held, compacted, ..stored }))
     }
 
     /// Starts a job without waiting for the disk. Blocks that are in memory are returned at once;
@@ -126,8 +125,10 @@ impl Store {
             }
             Job::SaveElsewhere(elsewhere) => disk.save(|it| &it.elsewhere, elsewhere, None),
             Job::SaveCounts(counts) => disk.save(|it| &it.counts, counts, None),
-            Job::StoreNote(node) => notes::store(disk, node),
-            Job::EraseNote(node) => notes::erase(disk, node),
+            Job::SaveAttendance { id, attendance } => {
+                let stored = register::Attended { attendance, proof_start: disk.registers.proof.start };
+                disk.save(|it| &it.attendance, stored.into(), Some(Outcome::AttendanceSaved { id }))
+            }
             Job::SavePolicy { id, policy } => {
                 disk.save(|it| &it.policy, policy, Some(Outcome::PolicySaved { id }))
             }

@@ -1,6 +1,6 @@
 //! A store's settings.
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{io, path::Path, path::PathBuf, sync::Arc, time::Duration};
 
 use crate::space::{self, SpaceUsed};
 
@@ -24,6 +24,8 @@ pub struct Options {
     pub open_files: usize,
     /// How much of the newest data stays in the page cache without being read.
     pub cached_bytes: u64,
+    /// A file in the machine's memory, by which the next start can prove that the directory is current.
+    pub proof: Option<PathBuf>,
 }
 
 impl Options {
@@ -47,6 +49,7 @@ impl Default for Options {
             scrub_pause: Duration::from_secs(30),
             segment_bytes: 64 << 20,
             open_files: 256,
+            proof: None,
             cached_bytes: memory.totalram * u64::from(memory.mem_unit) / 32,
         }
     }

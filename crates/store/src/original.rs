@@ -1,11 +1,14 @@
-//! Tells a data directory from a copy of it, by a pair of files like a [note's](crate::notes).
+//! Tells a data directory from a copy of it, by an empty file. A second file has a hash of its inode number and its time of
+//! change, which only the kernel can set.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use crate::{Error, directory, notes};
+use plait_model::{codec, path};
+
+use crate::{Error, directory};
 
 const MARK: &str = "original";
 /// A file whose size a running node keeps changing, so that a restore which skips unchanged files puts it back.
@@ -15,11 +18,21 @@ const LAYOUT: u64 = 2;
 /// How far apart one write may set a file's two times. Some file systems read the clock twice.
 const ONE_WRITE_NANOS: i128 = 100_000_000;
 
+fn id_of(mark: &Path) -> io::Result<u64> {
+    let found = fs::metadata(mark)?;
+    Ok(path::hash("", &codec::encode(&(found.ino(), found.ctime(), found.ctime_nsec()))))
+}
+
+fn remove(file: &Path) -> io::Result<()> {
+    fs::remove_file(file)
+        .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
 /// False for a directory that was never marked, and for a snapshot of its file system.
 pub fn is_copy(dir: &Path) -> bool {
     let mark = dir.join(MARK);
     let is_another = fs::read(mark.with_extension("id"))
-        .is_ok_and(|stored| !notes::id_of(&mark).is_ok_and(|id| stored.starts_with(&id.to_le_bytes())));
+        .is_ok_and(|stored| !id_of(&mark).is_ok_and(|id| stored.starts_with(&id.to_le_bytes())));
     is_another || fs::metadata(dir.join(TIME_MARK)).is_ok_and(|it| was_put_back(&it))
 }
 
@@ -75,13 +88,13 @@ fn resize(path: &Path) -> io::Result<()> {
 fn renew(dir: &Path, version: u64) -> io::Result<()> {
     let mark = dir.join(MARK);
     let (file, draft) = (mark.with_extension("id"), mark.with_extension("new"));
-    let contents = || notes::id_of(&mark).map(|id| [id, version, LAYOUT].map(u64::to_le_bytes).concat());
+    let contents = || id_of(&mark).map(|id| [id, version, LAYOUT].map(u64::to_le_bytes).concat());
     if matches!((fs::read(&file), contents()), (Ok(stored), Ok(due)) if stored == due) {
         return Ok(());
     }
     // The id goes first, since one that a crash left alone would pass for a copy's.
-    notes::remove(&file)?;
-    notes::remove(&mark)?;
+    remove(&file)?;
+    remove(&mark)?;
     directory::sync(dir)?;
     File::create(&mark)?.sync_all()?;
     directory::replace(&file, &draft, &contents()?)

@@ -7,11 +7,13 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::{os::unix::fs::FileExt, sync::Arc};
 
 use parking_lot::Mutex;
 use plait_model::access::{Counts, Policy};
 use plait_model::cut::Elsewhere;
+use plait_model::disk::absences::Attendance;
 use plait_model::disk::{Outcome, Recovered};
 use plait_model::history::seen::Seen;
 use plait_model::patched::{HasCuts, Patched, Visit};
@@ -22,10 +24,10 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::directory::{self, settle};
 use crate::error::{Error, Fault, is_shortage};
+use crate::proof::Proof;
 use crate::{compat, pool::Inbox, scan};
 
 const DRAFT: &str = "slot.new";
-const FIRST_SIZE: usize = 256 << 10;
 const PAGE: usize = 4096;
 /// A smaller value is always written whole.
 const PATCH_FROM: usize = 4 * PAGE;
@@ -35,6 +37,10 @@ const PATCHES_PER_WHOLE: usize = 16;
 /// What a register can hold.
 pub trait Stored: Serialize + DeserializeOwned + HasCuts + Clone {
     const VERSION: u8;
+    /// Of each slot.
+    const FIRST_SIZE: usize = 256 << 10;
+    /// Whether the [`Proof`] counts its saves.
+    const IS_COUNTED: bool = false;
 
     /// Reads a slot of an earlier version.
     fn from_older(_slot: &[u8]) -> Option<(u64, Self)> {
@@ -56,10 +62,25 @@ impl HasCuts for SeenCut {
 
 impl Stored for SeenCut {
     const VERSION: u8 = 2;
+    const IS_COUNTED: bool = true;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
         compat::cut::read(slot)
     }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Attended {
+    pub attendance: Arc<Attendance>,
+    pub proof_start: u64,
+}
+
+impl HasCuts for Attended {}
+
+impl Stored for Attended {
+    const VERSION: u8 = 1;
+    const FIRST_SIZE: usize = 2 * PAGE;
+    const IS_COUNTED: bool = true;
 }
 
 impl Stored for Pledged {
@@ -110,16 +131,22 @@ pub struct Registers {
     pub elsewhere: Register<Elsewhere>,
     pub counts: Register<Counts>,
     pub terms: Register<Terms>,
+    pub attendance: Register<Attended>,
+    pub proof: Proof,
 }
 
 impl Registers {
     /// Also gives their values.
-    pub fn open(dir: &Path) -> Result<(Self, Recovered), Error> {
+    pub fn open(dir: &Path, proof: Option<&Path>) -> Result<(Self, Recovered), Error> {
         let (cut, topology) = (Register::open(dir, "cut")?, Register::open(dir, "topology")?);
         let (pledge, policy) = (Register::open(dir, "pledge")?, Register::open(dir, "policy")?);
         let (elsewhere, counts) = (Register::open(dir, "elsewhere")?, Register::open(dir, "counts")?);
-        let terms = Register::open(dir, "terms")?;
+        let (terms, attended) =
+            (Register::open(dir, "terms")?, Register::<Attended>::open(dir, "attendance")?);
+        let start = attended.1.as_ref().map(|it| it.proof_start);
         let registers = Self {
+            proof: Proof::open(proof, start, cut.0.saves() + attended.0.saves()),
+            attendance: attended.0,
             terms: terms.0,
             elsewhere: elsewhere.0,
             counts: counts.0,
@@ -137,9 +164,20 @@ impl Registers {
             elsewhere: elsewhere.1.unwrap_or_default(),
             counts: counts.1.unwrap_or_default(),
             terms: terms.1.unwrap_or_default(),
+            attendance: attended.1.map(|it| Arc::unwrap_or_clone(it.attendance)),
+            is_proven: registers.proof.is_proven,
             ..Recovered::default()
         };
         Ok((registers, values))
+    }
+
+    /// Comes between a save and its report.
+    pub fn note_saved<T: Stored>(&self) -> Result<(), Fault> {
+        if !T::IS_COUNTED {
+            return Ok(());
+        }
+        let noted = self.proof.note(self.cut.saves() + self.attendance.saves());
+        noted.map_err(|error| Fault::Broken(format!("cannot count a save in memory: {error}")))
     }
 }
 
@@ -147,6 +185,8 @@ pub struct Register<T> {
     /// Only the newest waiting value is saved.
     pub waiting: Inbox<Option<Save<T>>>,
     slots: Mutex<Slots>,
+    /// The sequence number of the current value.
+    saves: AtomicU64,
 }
 
 struct Slots {
@@ -217,7 +257,7 @@ impl<T: Stored> Register<T> {
                     Some(_) => directory::replace(&path, &dir.join(DRAFT), &bytes)?,
                     None => {}
                 }
-                Ok((Slot::open(&path, bytes.len())?, stored))
+                Ok((Slot::open(&path, bytes.len(), T::FIRST_SIZE)?, stored))
             });
             slot.map_err(Error::at(&path))
         };
@@ -226,7 +266,12 @@ impl<T: Stored> Register<T> {
         let [(older, _), (newer, stored)] = found;
         let (sequence, value) = stored.unzip();
         let slots = Slots { pair: [older, newer], sequence: sequence.unwrap_or(0) };
-        Ok((Self { waiting: Inbox::default(), slots: Mutex::new(slots) }, value))
+        let saves = slots.sequence.into();
+        Ok((Self { waiting: Inbox::default(), slots: Mutex::new(slots), saves }, value))
+    }
+
+    fn saves(&self) -> u64 {
+        self.saves.load(SeqCst)
     }
 
     pub fn store(&self, value: &T) -> Result<(), Fault> {
@@ -249,6 +294,7 @@ impl<T: Stored> Register<T> {
             cut.map(|cut| Whole { sequence, cut, len: record.len(), patched: 0 })
         };
         slots.pair.reverse();
+        self.saves.store(sequence, SeqCst);
         Ok(())
     }
 }
@@ -269,9 +315,9 @@ impl Slot {
         File::options().read(true).write(true).create(true).truncate(false).open(path)
     }
 
-    fn open(path: &Path, size: usize) -> io::Result<Self> {
+    fn open(path: &Path, size: usize, first_size: usize) -> io::Result<Self> {
         let mut slot = Self { file: Self::file(path)?, size, whole: None };
-        slot.make_room(0)?;
+        slot.make_room(first_size / 2)?;
         settle(&slot.file)?;
         Ok(slot)
     }
@@ -286,7 +332,7 @@ impl Slot {
     /// Grows the file well ahead of its value while there is space, so that it need not on a full disk.
     /// It writes a page at a time: one large write would be cached, and ever after synced, as one unit.
     fn make_room(&mut self, len: usize) -> io::Result<()> {
-        while self.size < FIRST_SIZE.max(2 * len) {
+        while self.size < 2 * len {
             match self.file.write_all_at(&[0; PAGE], self.size as u64) {
                 Ok(()) => self.size += PAGE,
                 Err(error) if is_shortage(&error) => break,

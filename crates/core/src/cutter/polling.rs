@@ -45,6 +45,7 @@ impl Cutter {
             precedence: self.precedence,
             waiting,
             unheard: cx.members().filter(is_unheard).collect(),
+            absences: cx.absences().checksum(),
             echo,
             policy: (admitting || !cx.is_caught_up()).then_some(cx.policy_digest()),
             admitting,

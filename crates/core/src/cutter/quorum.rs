@@ -19,8 +19,9 @@ pub struct Quorum {
     pub is_current: bool,
     /// How many have a disk that has ever caught up.
     pub with_data: usize,
-    /// How many of those disks are not known to be copies.
+    /// How many of those disks are known to be current, and how many others are not known to be copies.
     originals: usize,
+    unproven: usize,
     /// The site has grown, and has published nothing since. Those that have caught up are a majority of the
     /// members that it had before.
     pub is_current_but_for_growth: bool,
@@ -65,14 +66,15 @@ impl Quorum {
         let is_half = 2 * current == elders && current > 0 && current + certified.count() >= cx.majority();
         let is_current_but_for_growth = 2 * current > elders || is_half;
         let is_restored = reports.clone().any(|(_, it)| it.disk == DiskOrigin::Restored);
-        let originals =
-            reports.clone().filter(|(_, it)| it.has_data && it.disk == DiskOrigin::Original).count();
+        let [originals, unproven] = [DiskOrigin::Original, DiskOrigin::Unproven]
+            .map(|origin| reports.clone().filter(|(_, it)| it.has_data && it.disk == origin).count());
         let with_data = reports.filter(|(_, it)| it.has_data).count();
         Some(Self {
             voters,
             is_current,
             with_data,
             originals,
+            unproven,
             is_current_but_for_growth,
             is_whole,
             is_restored,
@@ -80,9 +82,14 @@ impl Quorum {
     }
 
     /// Whether a cut that was published cannot be only on absent disks, unless some are older than they seem.
-    /// An empty disk may have had any. So may a copy, unless the whole site has gone back.
+    /// An empty disk may have had any. So may a copy, unless the whole site has gone back. Any one that is
+    /// unproven may be a snapshot, unless the whole site has rebooted.
     pub fn has_every_cut(&self, cx: &Context) -> bool {
-        let trusted = if self.originals > 0 { self.originals } else { self.with_data };
+        let trusted = match (self.originals, self.unproven) {
+            (0, 0) => self.with_data,
+            (0, unproven) => unproven,
+            (originals, unproven) => originals + unproven.saturating_sub(1),
+        };
         self.is_whole || self.is_current_but_for_growth || meet_every_majority(cx, trusted)
     }
 }

@@ -131,7 +131,16 @@ pub fn describe(
     let unflushed_bytes = unflushed.sum();
     let level = |link: &LinkStatus| link.reachable && link.lag_bytes == 0 && link.lead_bytes == 0;
     let hiding = |site: &Site| {
-        site.hiding(|node| roster.listing(node).map_or(WitnessState::Silent, Listing::witness_state))
+        let up =
+            site.member_ids().filter_map(|it| roster.listing(it)).filter(|it| it.presence == Presence::Up);
+        let excluded = match site.id == cx.me().site {
+            true => cx.excluded(),
+            false => up.flat_map(|it| &it.node_report.excluded).copied().collect(),
+        };
+        site.hiding_but_for(
+            |node| excluded.contains(&node),
+            |node| roster.listing(node).map_or(WitnessState::Silent, Listing::witness_state),
+        )
     };
     let (has_looked, unheard) = (has_looked(cx, sites), unheard::awaited(cx));
     let shortages = CopyMap::of_active(cx, roster, Presence::Up).shortages(cx, roster, cut);

@@ -3,35 +3,31 @@
 //! The cutter's node runs a read barrier whenever some node is in doubt and enough could answer. Once the published cut has all
 //! that it found, nothing rests on the disks that those nodes had before.
 //!
-//! Beside a silent machine no doubt ends. It is excused instead, if [notes](crate::round::absences) show that this has nothing to add.
+//! Beside a silent machine no doubt ends. It is excused instead, if that machine is [excluded](super::exclusion).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use plait_model::NodeId;
-use plait_model::disk::Notes;
 use plait_model::status::WitnessState;
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::read_barrier::{self, DoubtId};
 
+use super::exclusion::Exclusion;
 use super::newcomers::Newcomers;
-use super::read_barrier::{Excusing, ReadBarrier};
+use super::read_barrier::ReadBarrier;
 use crate::round::arbiter::Arbiter;
 use crate::round::voter::Voter;
 use crate::state::context::Context;
 use crate::state::pace::Every;
 
-/// So many of each node's erased notes are remembered.
-const MOST_ERASED: usize = 1024;
-
 pub struct Doubts {
     read_barrier: Option<ReadBarrier>,
     /// The doubts that are older than the read barrier. It ends no others: some nodes may have answered before those began.
     earlier: BTreeMap<NodeId, DoubtId>,
-    excusing: Option<Excusing>,
-    /// The notes that count, of each node.
-    notes: BTreeMap<NodeId, Notes>,
-    /// The ids of those that each has had before.
-    erased: BTreeMap<NodeId, VecDeque<u64>>,
+    /// If not, the read barrier only excuses them.
+    is_strict: bool,
+    is_vouched: bool,
+    pub exclusion: Exclusion,
     newcomers: Newcomers,
     excused: Option<DoubtId>,
     arbiter: Arbiter,
@@ -52,9 +48,9 @@ impl Doubts {
         Self {
             read_barrier: None,
             earlier: BTreeMap::new(),
-            excusing: None,
-            notes: BTreeMap::new(),
-            erased: BTreeMap::new(),
+            is_strict: true,
+            is_vouched: false,
+            exclusion: Exclusion::default(),
             excused: None,
             newcomers: Newcomers::new(cx),
             arbiter: Arbiter::default(),
@@ -64,9 +60,12 @@ impl Doubts {
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &read_barrier::ReadBarrier) {
         self.newcomers.receive(cx, from, message);
+        self.exclusion.rounded_up(cx, from, message);
         match *message {
             read_barrier::ReadBarrier::Cleared(doubt) if from.site == cx.me().site => {
                 cx.doubt_mut().take_if(|own| doubt.is_none_or(|doubt| doubt == *own));
+                self.is_vouched |= doubt.is_none();
+                cx.wake_now();
             }
             read_barrier::ReadBarrier::Excused(doubt)
                 if from.site == cx.me().site && cx.doubt() == Some(doubt) =>
@@ -84,11 +83,15 @@ impl Doubts {
 
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) {
         voter.excused = self.excused;
+        if std::mem::take(&mut self.is_vouched) {
+            voter.absences.note_vouch(cx);
+        }
+        self.exclusion.advance(cx, voter);
         if self.read_barrier.take_if(|read_barrier| read_barrier.advance(cx, voter)).is_some() {
             for (node, doubt) in std::mem::take(&mut self.earlier) {
-                match self.excusing {
-                    Some(_) => cx.send(node, Message::ReadBarrier(read_barrier::ReadBarrier::Excused(doubt))),
-                    None => clear(cx, node, Some(doubt)),
+                match self.is_strict {
+                    false => cx.send(node, Message::ReadBarrier(read_barrier::ReadBarrier::Excused(doubt))),
+                    true => clear(cx, node, Some(doubt)),
                 }
             }
         }
@@ -100,61 +103,22 @@ impl Doubts {
         if !self.reviewing.due(cx.now(), cx.pace().heartbeat) {
             return;
         }
-        self.read_notes(cx);
+        self.exclusion.review(cx, voter);
         let heard = cx.members().filter(|&node| cx.witness_state(node) != WitnessState::Silent);
         let doubts: BTreeMap<_, _> = heard.filter_map(|node| Some((node, cx.listed_doubt(node)?))).collect();
         if voter.cutter() != Some(cx.me()) || !cx.is_caught_up() || doubts.is_empty() {
             return self.read_barrier = None;
         }
-        let excusing = match cx.site().hiding(|node| cx.strict_witness_state(node)) {
-            silent if silent.is_empty() => None,
-            silent if self.can_excuse(cx, &silent) => {
-                let unexcused =
-                    self.notes.iter().filter(|(node, _)| cx.witness_state(**node) == WitnessState::InDoubt);
-                let notes = unexcused.flat_map(|(_, notes)| silent.iter().filter_map(|on| notes.get(on)));
-                Some(Excusing { notes: notes.copied().collect(), silent, doubts: doubts.clone() })
-            }
-            _ => return self.read_barrier = None,
+        let is_strict = cx.site().hiding(|node| cx.strict_witness_state(node)).is_empty();
+        let can_excuse = || {
+            cx.members().any(|node| cx.witness_state(node) == WitnessState::InDoubt)
+                && cx.hiding(|node| cx.witness_state(node)).is_empty()
         };
-        if self.read_barrier.is_none() || self.excusing != excusing {
-            self.read_barrier = Some(ReadBarrier::to_end_doubts(cx, excusing.clone()));
-            (self.earlier, self.excusing) = (doubts, excusing);
-        }
-    }
-
-    /// Whether some nodes are no witnesses yet, and none of them shares an unpublished write with a silent one.
-    fn can_excuse(&self, cx: &Context, silent: &[NodeId]) -> bool {
-        let has_notes =
-            |node| self.notes.get(&node).is_some_and(|it| silent.iter().all(|on| it.contains_key(on)));
-        let witness_state = |node| match cx.witness_state(node) {
-            WitnessState::InDoubt if has_notes(node) => WitnessState::Witness,
-            witness_state => witness_state,
-        };
-        cx.members().any(|node| cx.witness_state(node) == WitnessState::InDoubt)
-            && cx.site().hiding(witness_state).is_empty()
-    }
-
-    pub fn knows_erased(&self, notes: &[u64]) -> bool {
-        notes.iter().any(|id| self.erased.values().any(|erased| erased.contains(id)))
-    }
-
-    /// A snapshot of a file system can bring back a note that was erased. So a node in doubt gains none.
-    fn read_notes(&mut self, cx: &Context) {
-        for node in cx.members().filter(|&node| cx.directory().has_node_report(node)) {
-            let node_report = &cx.directory().listings()[&node].node_report;
-            let known = self.notes.entry(node).or_insert_with(|| node_report.notes.clone());
-            if *known == node_report.notes {
-                continue;
-            }
-            let erased = self.erased.entry(node).or_default();
-            erased.extend(
-                known.extract_if(.., |on, id| node_report.notes.get(on) != Some(id)).map(|(_, id)| id),
-            );
-            erased.drain(..erased.len().saturating_sub(MOST_ERASED));
-            if node_report.doubt.is_none() || node_report.is_excused {
-                erased.retain(|id| !node_report.notes.values().any(|it| it == id));
-                known.clone_from(&node_report.notes);
-            }
+        if !is_strict && !can_excuse() {
+            self.read_barrier = None;
+        } else if self.read_barrier.is_none() || self.is_strict != is_strict {
+            self.read_barrier = Some(ReadBarrier::to_end_doubts(cx, is_strict));
+            (self.earlier, self.is_strict) = (doubts, is_strict);
         }
     }
 }

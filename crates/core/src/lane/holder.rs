@@ -141,7 +141,7 @@ impl Holder {
         self.queued.take_due(cx).into_iter().for_each(|copy| self.store(cx, copy));
         self.copies.retain(|Copying { primary, lane, range, prepared_floor, restarts, .. }| {
             let synced = cx.disk().holds(*lane, range);
-            if synced {
+            if synced && (*primary != lane.author() || cx.may_pair_with(*primary)) {
                 let term = if *primary == lane.author() { terms.confirm(cx, *lane, range.end) } else { 0 };
                 cx.send(
                     *primary,

@@ -5,6 +5,7 @@ pub mod author;
 mod borrowed;
 mod closing;
 pub mod doubt;
+pub mod exclusion;
 mod hedge;
 pub mod holder;
 mod newcomers;

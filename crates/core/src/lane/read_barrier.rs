@@ -1,11 +1,13 @@
 //! Finds a published cut with every write that the site has acknowledged so far.
 //!
 //! Enough nodes say what they hold that no silent one can be [hiding](plait_model::topology::Site::hiding) such a
-//! write. The cut has to take each lane as far as their ranges run without a gap, or past a gap that was sealed.
+//! write. It does without those that are [excluded](super::exclusion), if nodes that meet every majority uphold that.
+//! The cut has to take each lane as far as their ranges run without a gap, or past a gap that was sealed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use plait_model::disk::absences::{Absences, Phase};
 use plait_model::status::WitnessState;
 use plait_model::{Container, Cut, LaneId, LogId, NodeId, Offset, Ranges};
 use plait_protocol::wire::locks::Proof;
@@ -19,6 +21,7 @@ use crate::round::voter::Voter;
 use crate::ship::shipper::Head;
 use crate::state::context::Context;
 use crate::state::pace::Every;
+use crate::state::placement::meet_every_majority;
 
 /// After this a session tries through another node, which may be better connected.
 pub const GIVE_UP_AFTER: Duration = ms(3000);
@@ -32,6 +35,7 @@ pub fn answer(
     (to, id): (NodeId, RequestId),
     container: Option<Container>,
     ends_doubts: bool,
+    exclusions: &Absences,
 ) {
     if ends_doubts {
         cx.doubts_will_end(id);
@@ -56,23 +60,21 @@ pub fn answer(
             has_pending_writes,
             seals,
             doubt: cx.doubt(),
+            upholds: cx.upholds(exclusions),
         }),
     );
-}
-
-#[derive(Clone, PartialEq)]
-pub struct Excusing {
-    pub silent: Vec<NodeId>,
-    pub doubts: BTreeMap<NodeId, DoubtId>,
-    /// The ids of the notes that it relies on.
-    pub notes: Vec<u64>,
 }
 
 pub struct ReadBarrier {
     container: Option<Container>,
     ends_doubts: bool,
-    /// If given, it needs all nodes but these, each with no other doubt than that one.
-    excusing: Option<Excusing>,
+    /// Neither an exclusion nor an excused doubt counts.
+    is_strict: bool,
+    /// Their answers do not count.
+    without: Vec<NodeId>,
+    /// Those that it has asked about, and the nodes that uphold them.
+    exclusions: Absences,
+    upholding: BTreeSet<NodeId>,
     /// It does not wait for a minority that is listed as down, or for a gap, and so proves nothing.
     is_lenient: bool,
     /// It waits for what is not sealed yet, where the author has writes under a lock on their way.
@@ -104,7 +106,10 @@ impl ReadBarrier {
         Self {
             container,
             ends_doubts: false,
-            excusing: None,
+            is_strict: false,
+            without: Vec::new(),
+            exclusions: cx.exclusions(),
+            upholding: BTreeSet::new(),
             is_lenient: false,
             awaits_pending_writes: false,
             awaits_held,
@@ -123,8 +128,13 @@ impl ReadBarrier {
     }
 
     /// For all containers, but not for the logs that are held back.
-    pub fn to_end_doubts(cx: &mut Context, excusing: Option<Excusing>) -> Self {
-        Self { ends_doubts: true, excusing, ..Self::new(cx, None) }
+    pub fn to_end_doubts(cx: &mut Context, is_strict: bool) -> Self {
+        Self { ends_doubts: true, is_strict, ..Self::new(cx, None) }
+    }
+
+    /// Likewise, for all that these nodes can have helped to acknowledge, whether or not they run.
+    pub fn without(cx: &mut Context, without: Vec<NodeId>) -> Self {
+        Self { without, ..Self::to_end_doubts(cx, false) }
     }
 
     /// Likewise, as far as the nodes that are up know.
@@ -138,14 +148,23 @@ impl ReadBarrier {
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &read_barrier::ReadBarrier) {
-        let read_barrier::ReadBarrier::Answer { id, held, exempt, sealed, has_pending_writes, seals, doubt } =
-            message
+        let read_barrier::ReadBarrier::Answer {
+            id,
+            held,
+            exempt,
+            sealed,
+            has_pending_writes,
+            seals,
+            doubt,
+            upholds,
+        } = message
         else {
             return;
         };
-        if *id != self.id || from.site != cx.me().site {
+        if *id != self.id || from.site != cx.me().site || self.without.contains(&from) {
             return;
         }
+        self.upholding.extend(upholds.then_some(from));
         self.exempt.extend(exempt.iter().map(|it| ((it.lane, it.log), *it)));
         let ends_at_seal = !(self.awaits_pending_writes && *has_pending_writes);
         for &(lane, end) in sealed.iter().filter(|_| ends_at_seal) {
@@ -155,7 +174,7 @@ impl ReadBarrier {
         if self.ticket.is_none() && self.witness_state(from) != WitnessState::Witness {
             let is_excused =
                 cx.listed_doubt(from) == *doubt && cx.witness_state(from) == WitnessState::Witness;
-            self.heard.insert(from, doubt.filter(|_| self.ends_doubts || !is_excused));
+            self.heard.insert(from, doubt.filter(|_| self.is_strict || !is_excused));
             for (&lane, &sealed) in seals {
                 self.seals.entry(lane).and_modify(|it| *it = sealed.max(*it)).or_insert(sealed);
             }
@@ -190,7 +209,13 @@ impl ReadBarrier {
     }
 
     fn silent(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
-        cx.members().filter(|node| !self.heard.contains_key(node))
+        let is_excluded = self.is_excluded(cx);
+        cx.members().filter(move |&node| !self.heard.contains_key(&node) && !is_excluded(node))
+    }
+
+    fn is_excluded(&self, cx: &Context) -> impl Fn(NodeId) -> bool {
+        let are_upheld = !self.is_strict && meet_every_majority(cx, self.upholding.len());
+        move |node| are_upheld && self.exclusions.of(node).phase() == Phase::Excluded
     }
 
     pub fn witness_state(&self, node: NodeId) -> WitnessState {
@@ -200,19 +225,19 @@ impl ReadBarrier {
     }
 
     fn has_heard_enough(&self, cx: &Context) -> bool {
-        if let Some(Excusing { silent, doubts, .. }) = &self.excusing {
-            let is_expected =
-                |(node, doubt): (_, &Option<_>)| doubt.is_none() || doubt.as_ref() == doubts.get(node);
-            return self.silent(cx).all(|node| silent.contains(&node)) && self.heard.iter().all(is_expected);
-        }
         let are_others_down = || self.silent(cx).all(|node| !cx.directory().is_up(node));
+        let is_excluded = self.is_excluded(cx);
         self.silent(cx).all(|node| node != cx.me())
-            && (cx.site().hiding(|node| self.witness_state(node)).is_empty()
+            && (cx.site().hiding_but_for(is_excluded, |node| self.witness_state(node)).is_empty()
                 || (self.is_lenient && self.heard.len() >= cx.majority() && are_others_down()))
     }
 
     /// Whether the published cut will do.
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) -> bool {
+        if self.ticket.is_none() && self.exclusions != cx.exclusions() {
+            (self.id, self.exclusions, self.asking) = (cx.next_id(), cx.exclusions(), Every::default());
+            self.upholding.clear();
+        }
         if self.ticket.is_none() && self.has_heard_enough(cx) {
             self.ticket = Some(voter.draw_ticket(cx));
             self.skipped.extend(self.silent(cx).collect::<Vec<_>>());
@@ -228,6 +253,7 @@ impl ReadBarrier {
                 *self = Self {
                     goal,
                     skipped: std::mem::take(&mut self.skipped),
+                    without: std::mem::take(&mut self.without),
                     awaits_held,
                     is_lenient,
                     awaits_pending_writes,
@@ -242,9 +268,12 @@ impl ReadBarrier {
         if lagging.as_ref().is_some_and(Vec::is_empty) {
             return true;
         } else if self.asking.due(cx.now(), cx.pace().heartbeat) {
+            let lacks_support = !self.exclusions.is_empty() && !meet_every_majority(cx, self.upholding.len());
             let is_wanted = |&node: &NodeId| match self.witness_state(node) {
+                _ if self.without.contains(&node) => false,
                 WitnessState::Silent => true,
-                WitnessState::InDoubt if self.ends_doubts => {
+                _ if lacks_support && !self.upholding.contains(&node) => true,
+                WitnessState::InDoubt if self.is_strict => {
                     cx.strict_witness_state(node) == WitnessState::Witness
                 }
                 WitnessState::InDoubt => cx.witness_state(node) == WitnessState::Witness,
@@ -256,7 +285,7 @@ impl ReadBarrier {
                 id: self.id,
                 container: self.container.clone(),
                 ends_doubts: self.ends_doubts,
-                notes: self.excusing.as_ref().map(|it| it.notes.clone()).unwrap_or_default(),
+                exclusions: self.exclusions.clone(),
             };
             for node in unheard.chain(primaries).collect::<BTreeSet<_>>() {
                 cx.send(node, Message::ReadBarrier(ask.clone()));

@@ -367,7 +367,7 @@ impl Locks {
         let wanting = match self.calls.remove(&caller) {
             Some(Stage::Looking(_))
                 if matches!(decision, Decision::No(_))
-                    && voter::are_two_silent(cx, |node| !cx.directory().is_up(node))
+                    && voter::are_two_silent(cx, voter::is_missed(cx))
                     && let Some(error) = voter.witness_wait(cx) =>
             {
                 return cx.finish(caller, Err(error));

@@ -11,7 +11,6 @@ use plait_protocol::wire::locks::{Experience, Hold, LEASE, LockId, LockMessage, 
 use plait_protocol::wire::peer::{Message, RequestId};
 
 use super::voter_groups::{self, VoterGroups};
-use crate::round::absences::Absences;
 use crate::state::context::Context;
 use crate::state::pace::Every;
 
@@ -144,7 +143,7 @@ impl Recovery {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        (absences, helped): (&Absences, &BTreeMap<NodeId, RequestId>),
+        helped: &BTreeMap<NodeId, RequestId>,
         voter_groups: &VoterGroups,
         former: Option<&VoterGroups>,
         clock: Now,
@@ -158,7 +157,8 @@ impl Recovery {
                 self.count(voter_group, |it| it.experience != Experience::None),
                 voter_groups::majority(voter_group),
             );
-            let were_absent = voter_group.iter().all(|node| !is_silent(node) || absences.has_noted(*node));
+            let were_absent =
+                voter_group.iter().all(|node| !is_silent(node) || cx.attendance().noted.contains(node));
             // After a restart of the whole site, the first to vote knows no more than the rest.
             let is_as_new = |(node, it): (&NodeId, &Memory)| {
                 it.experience == Experience::None || (!it.is_whole && helped.contains_key(node))

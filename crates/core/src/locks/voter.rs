@@ -59,8 +59,14 @@ pub struct LockVoter {
 
 /// Whether both copies of a write from before this process may be on silent nodes. An operator may vouch that none is.
 fn may_hide_a_close(cx: &Context, voter: &Voter, is_silent: impl Fn(NodeId) -> bool) -> bool {
-    let may_be_author = |node| is_silent(node) && !voter.absences.has_noted(node);
+    let may_be_author = |node| is_silent(node) && !cx.attendance().noted.contains(&node);
     !voter.is_witness(cx) && cx.members().any(may_be_author) && are_two_silent(cx, is_silent)
+}
+
+/// Tells the nodes that are down, and not excluded.
+pub fn is_missed(cx: &Context) -> impl Fn(NodeId) -> bool {
+    let excluded = cx.excluded();
+    move |node| !cx.directory().is_up(node) && !excluded.contains(&node)
 }
 
 /// Whether the silent nodes are on more than one machine.
@@ -190,13 +196,7 @@ impl LockVoter {
 
     pub fn advance(&mut self, cx: &mut Context, voter_groups: &VoterGroups, voter: &mut Voter) {
         if let Phase::Recovering(recovery) = &mut self.phase
-            && recovery.advance(
-                cx,
-                (&voter.absences, &self.helping),
-                voter_groups,
-                self.former.as_deref(),
-                self.table.clock,
-            )
+            && recovery.advance(cx, &self.helping, voter_groups, self.former.as_deref(), self.table.clock)
         {
             // It has heard nothing of those that now fall to others, who may yet ask for them.
             let former = self.former.as_deref();
@@ -255,7 +255,7 @@ impl LockVoter {
         if self.table.misses_closes
             && self.is_voting()
             && self.read_barrier.is_none()
-            && !may_hide_a_close(cx, voter, |node| !cx.directory().is_up(node))
+            && !may_hide_a_close(cx, voter, is_missed(cx))
         {
             self.table.needed_read_barrier = self.table.next_read_barrier;
         }

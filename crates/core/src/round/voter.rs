@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::cut::Elsewhere;
-use plait_model::disk::{Job, JobId, Notes};
+use plait_model::disk::{Job, JobId};
 use plait_model::ids::later;
 use plait_model::{Cut, CutName, LaneId, LogId, NodeId, Offset, Time};
 use plait_protocol::wire::TopologyStamp;
@@ -15,7 +15,7 @@ use plait_protocol::wire::read_barrier::DoubtId;
 use plait_protocol::wire::round::*;
 use plait_protocol::{Error, Now};
 
-use super::absences::Absences;
+use super::absences::AbsenceKeeper;
 use super::echoes::Echoes;
 use super::probes::{Outcome, Probes};
 use super::witness_wait::WitnessWait;
@@ -116,13 +116,13 @@ pub struct Voter {
     /// The last round in which the site had metadata-only copies, until a later one has none.
     metadata_only_in: Option<CutName>,
     witness_wait: WitnessWait,
-    pub absences: Absences,
-    /// The doubt that the node's notes have excused. It still counts where an operator would destroy something.
+    pub absences: AbsenceKeeper,
+    /// The doubt that would be over but for excluded nodes. It still counts where an operator would destroy something.
     pub excused: Option<DoubtId>,
 }
 
 impl Voter {
-    pub fn new(cx: &mut Context, had_data: bool, notes: Notes) -> Self {
+    pub fn new(cx: &mut Context, had_data: bool, absences: AbsenceKeeper) -> Self {
         let had_data = had_data && !cx.cuts().known.terms.contains_key(&STILL_FILLING);
         Arc::make_mut(&mut cx.cuts_mut().known).terms.remove(&STILL_FILLING);
         let first_ticket = cx.random() >> 1;
@@ -153,7 +153,7 @@ impl Voter {
             site_topology: (0, 0),
             metadata_only_in: None,
             witness_wait: WitnessWait::default(),
-            absences: Absences::new(notes),
+            absences,
             excused: None,
         }
     }
@@ -168,6 +168,11 @@ impl Voter {
 
     pub fn is_witness(&self, cx: &Context) -> bool {
         cx.doubt().is_none() || cx.doubt() == self.excused
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        let (is_witness, has_cuts) = (self.is_witness(cx), self.counts() && self.saving.is_empty());
+        self.absences.tick(cx, is_witness, has_cuts);
     }
 
     pub fn cutter(&self) -> Option<NodeId> {
@@ -315,6 +320,7 @@ impl Voter {
 
     /// Asks the cutter for a round if a new ticket needs one, or if there is `news` that it has not been nudged about.
     pub fn advance(&mut self, cx: &mut Context, news: bool) {
+        self.absences.advance(cx);
         self.probe(cx);
         if let Some(cutter) = self.cutter()
             && (self.for_round > self.told || (news && self.may_nudge))
@@ -332,6 +338,7 @@ impl Voter {
             self.witness.admissions += 1;
         }
         cx.share_topology(route.cutter, poll.topology);
+        self.absences.polled(cx, route.cutter, poll.absences);
         if poll.quorate {
             cx.note_quorate_cutter(route.cutter);
         }
@@ -445,6 +452,7 @@ impl Voter {
             disk: match () {
                 () if cx.is_restored() => DiskOrigin::Restored,
                 () if self.is_on_a_copy && !self.counts() => DiskOrigin::Informed,
+                () if !self.counts() && !cx.attendance().has_cuts => DiskOrigin::Unproven,
                 () => DiskOrigin::Original,
             },
             policy: poll

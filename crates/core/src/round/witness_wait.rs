@@ -34,7 +34,7 @@ impl WitnessWait {
         }
         // An operator's word reaches all nodes at once, and the directory only with the next round.
         let is_vouched = is_witness && cx.witness_state(cx.me()) == WitnessState::InDoubt;
-        cx.site().hiding(|node| match self.0.get(&node) {
+        cx.hiding(|node| match self.0.get(&node) {
             Some((WitnessState::InDoubt, _)) if is_vouched => WitnessState::Witness,
             Some(&(witness_state, since)) if cx.now() > since + PATIENCE => witness_state,
             _ => WitnessState::Witness,

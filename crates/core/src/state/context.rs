@@ -9,6 +9,7 @@ use std::{
 use plait_model::access::Policy;
 use plait_model::batch::Batch;
 use plait_model::disk::Job;
+use plait_model::disk::absences::Attendance;
 use plait_model::topology::{MemberState, Placement, Site, ZoneId};
 use plait_model::{NodeId, SiteId, Time, Topology, codec};
 use plait_protocol::wire::TopologyStamp;
@@ -87,6 +88,7 @@ pub struct Cluster {
     pub forked_version: u64,
     pub(super) last_older_site: SiteId,
     pub directory: Directory,
+    pub attendance: Attendance,
 }
 
 /// How busy the node is, and the intervals that follow from that.
@@ -163,6 +165,7 @@ impl Context {
             forked_version: 0,
             last_older_site: founders.fold(setup.me.site, SiteId::max),
             directory: Directory::new(setup.me.site),
+            attendance: Attendance::default(),
         };
         let (hurry, pressure, cpu, stages, written) = Default::default();
         let mut context = Self {

@@ -22,6 +22,7 @@ pub struct Directory {
     /// Rises with every change of whom to ask.
     pub revision: u64,
     /// Rises with each word that a node of this site is in doubt anew. What it confirmed before may be gone.
+    /// So all unsealed batches are then copied again, as they are when a partner asks for that.
     pub restarts: u32,
     last_read_barrier: RequestId,
 }

@@ -1,6 +1,7 @@
 //! What all of a node's roles share. Any role reads it, and each part has one folder that changes it.
 
 pub mod archive;
+mod attendance;
 pub mod beat;
 pub mod caller;
 mod compaction;

@@ -78,6 +78,7 @@ impl Disk {
             }
             Job::SaveCut { id, .. } => Outcome::CutSaved { id },
             Job::SaveTerms { id, .. } => Outcome::TermsSaved { id },
+            Job::SaveAttendance { id, .. } => Outcome::AttendanceSaved { id },
             Job::SavePledge { id, .. } => Outcome::PledgeSaved { id },
             _ => return None,
         })

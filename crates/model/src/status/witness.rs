@@ -37,6 +37,15 @@ impl Site {
         unsure.map(|(node, _)| node).filter(|&node| witness_state(node) == WitnessState::Silent).collect()
     }
 
+    /// The same, given nodes that have no part in any acknowledged write which is not published.
+    pub fn hiding_but_for(
+        &self,
+        is_excluded: impl Fn(NodeId) -> bool,
+        witness_state: impl Fn(NodeId) -> WitnessState,
+    ) -> Vec<NodeId> {
+        self.hiding(|node| if is_excluded(node) { WitnessState::Witness } else { witness_state(node) })
+    }
+
     /// What an operator can do about nodes that are [hiding](Self::hiding).
     pub fn cure(&self, hiding: &[NodeId]) -> String {
         let silent = self.members().filter(|(node, _)| hiding.contains(node));

@@ -1,6 +1,7 @@
 //! Every message that crosses a connection. The side that dials first sends [`VERSION`] on its own,
 //! and a node follows that with an [`Opening`].
 
+pub mod absences;
 pub mod access;
 pub mod client;
 pub mod floor;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use plait_model::access::Policy;
+use plait_model::disk::absences::Absences;
 use plait_model::status::Holdings;
 use plait_model::{Container, Cut, LaneId, LogId, Offset, Ranges};
 use serde::{Deserialize, Serialize};
@@ -20,8 +21,8 @@ pub enum ReadBarrier {
         container: Option<Container>,
         /// From its answer on, the node must count no copy that was confirmed before.
         ends_doubts: bool,
-        /// The ids of the notes by which it would excuse doubts. A node that knows one to have been erased does not answer.
-        notes: Vec<u64>,
+        /// The nodes that it would do without.
+        exclusions: Absences,
     },
     Answer {
         id: RequestId,
@@ -36,10 +37,12 @@ pub enum ReadBarrier {
         seals: BTreeMap<LaneId, Offset>,
         /// It may be on an empty or older disk.
         doubt: Option<DoubtId>,
+        /// It has helped none of the excluded nodes to return.
+        upholds: bool,
     },
     /// This doubt is over or, on an operator's word, any.
     Cleared(Option<DoubtId>),
-    /// It would be over but for silent nodes, beside which the notes of those in doubt leave nothing open.
+    /// It would be over but for silent nodes, which are excluded.
     Excused(DoubtId),
     /// From a node that has not caught up. Processes are named by their incarnations.
     AskSealed {

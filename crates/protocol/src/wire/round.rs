@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use plait_model::access::{Bearer, Policy};
 use plait_model::cut::Elsewhere;
-use plait_model::disk::Notes;
+use plait_model::disk::absences::Recall;
 use plait_model::history::seen::Seen;
 use plait_model::ranges::LaneRanges;
 use plait_model::status::WitnessState;
@@ -109,6 +109,8 @@ pub struct Poll {
     pub waiting: bool,
     /// The nodes that the cutter does not hear.
     pub unheard: Vec<NodeId>,
+    /// The checksum of its table of absences.
+    pub absences: u32,
     pub echo: Echo,
     /// The digest of the cutter's policy, while it or another node is catching up.
     pub policy: Option<u64>,
@@ -177,8 +179,10 @@ pub struct Witness {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskOrigin {
-    /// It is not known to be a copy, or its node has caught up since.
+    /// It is proven to be current, or its node has caught up since it started.
     Original,
+    /// It is not known to be a copy, but may have gone back to a snapshot while its machine was off.
+    Unproven,
     /// A copy whose node has yet to hear the present topology.
     Restored,
     /// A copy whose node has heard that.
@@ -320,9 +324,11 @@ pub struct NodeReport {
     pub history: Option<Duration>,
     /// It may be on an empty or older disk.
     pub doubt: Option<DoubtId>,
-    /// It counts as a witness all the same, by its notes.
+    /// It counts as a witness all the same, since the only silent nodes were excluded.
     pub is_excused: bool,
-    pub notes: Notes,
+    pub recall: Recall,
+    /// From a cutter's node: the nodes that hide no write, though they are silent.
+    pub excluded: Vec<NodeId>,
     /// From a cutter's node: the silent nodes that may have the last copy of a write which its site, or a retired one, made.
     pub unheard: Vec<NodeId>,
     /// It has recovered the votes on locks, since it started and since the site's nodes last changed.

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use plait_model::access::{Counts, Policy};
 use plait_model::batch::Batch;
 use plait_model::cut::Elsewhere;
-use plait_model::disk::{Job, Lack, Notes, Outcome, Recovered, Stock, Unnamed};
+use plait_model::disk::absences::{Attendance, Recall};
+use plait_model::disk::{Job, Lack, Outcome, Recovered, Stock, Unnamed};
 use plait_model::history::seen::Seen;
 use plait_model::retained::Pledged;
 use plait_model::terms::Terms;
@@ -65,8 +66,9 @@ pub struct Disk {
     pub(super) elsewhere: Elsewhere,
     counts: Counts,
     terms: (u64, Arc<Terms>),
-    pub(super) notes: Notes,
-    last_note: u64,
+    attendance: Option<(u64, Arc<Attendance>)>,
+    /// Its machine has run, with this disk, since it stored that.
+    pub(super) is_proven: bool,
 }
 
 pub fn range_of(batches: &[Batch]) -> (LaneId, Range<Offset>) {
@@ -82,6 +84,7 @@ impl Disk {
         self.pledge.iter_mut().for_each(|(job, _)| *job = 0);
         let pledge = self.pledge.as_ref().map(|(_, pledge)| Pledged::clone(pledge));
         self.terms.0 = 0;
+        self.attendance.iter_mut().for_each(|(job, _)| *job = 0);
         let compacted = self.batches.values().filter(|batch| batch.is_compacted());
         Recovered {
             held: self.held(),
@@ -93,9 +96,16 @@ impl Disk {
             elsewhere: self.elsewhere.clone(),
             counts: self.counts.clone(),
             terms: Terms::clone(&self.terms.1),
-            notes: self.notes.clone(),
+            attendance: self.attendance.as_ref().map(|(_, it)| Attendance::clone(it)),
+            is_proven: self.is_proven,
             pledge,
         }
+    }
+
+    /// Its node will find that it is a copy.
+    pub(super) fn copied(mut self) -> Self {
+        self.attendance.iter_mut().for_each(|(_, it)| Arc::make_mut(it).recall = Recall::None);
+        self
     }
 
     /// Its node can then not prove that its last batches were never sealed.
@@ -319,14 +329,11 @@ impl Disk {
                 self.counts = Counts::clone(&counts);
                 None
             }
-            Job::StoreNote(node) => {
-                self.last_note += 1;
-                self.notes.insert(node, self.last_note);
-                Some(Outcome::NoteChanged { node, id: Some(self.last_note) })
-            }
-            Job::EraseNote(node) => {
-                self.notes.remove(&node);
-                Some(Outcome::NoteChanged { node, id: None })
+            Job::SaveAttendance { id, attendance } => {
+                if self.attendance.as_ref().is_none_or(|&(newest, _)| newest < id) {
+                    (self.attendance, self.is_proven) = (Some((id, attendance)), true);
+                }
+                Some(Outcome::AttendanceSaved { id })
             }
             Job::SavePolicy { id, policy } => {
                 self.policy.join(&policy);

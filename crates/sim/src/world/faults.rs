@@ -13,7 +13,7 @@ use super::{Conditions, Disk, World};
 pub enum Crash {
     /// The process ends: its connections close, and most unsynced writes survive.
     Kill,
-    /// Nobody is told, and unsynced writes are lost.
+    /// Nobody is told, unsynced writes are lost, and the machine reboots.
     PowerLoss,
     /// A power loss that leaves some of the unsynced writes.
     TornWrites,
@@ -25,6 +25,7 @@ impl World {
         let host = self.host(node);
         (host.process, host.life) = (None, host.life + 1);
         host.powered &= crash == Crash::Kill;
+        host.disk.is_proven &= crash == Crash::Kill;
         for batches in std::mem::take(&mut host.disk.unsynced) {
             let kept = match crash {
                 Crash::Kill if self.rng.random_ratio(3, 4) => batches.len(),
@@ -102,16 +103,15 @@ impl World {
 
     /// A copy of the synced files of a node's disk.
     pub fn back_up(&self, node: NodeId) -> Disk {
-        let mut disk = self.image(node);
-        disk.notes.clear();
-        disk
+        self.image(node).copied()
     }
 
-    /// A snapshot of its file system, which no node can tell from the disk itself.
+    /// A snapshot of its file system, which no node can tell from the disk itself after a reboot.
     pub fn image(&self, node: NodeId) -> Disk {
         self.oracle.tell(|| format!("{node} is backed up"));
         let mut disk = self.hosts[&node].disk.clone();
         disk.unsynced.clear();
+        disk.is_proven = false;
         disk
     }
 

@@ -21,6 +21,6 @@ impl Earlier {
     pub fn open(dir: &Path, owner: &Owner) -> Result<Option<Self>, Error> {
         let Some(version) = identity::earlier_version(dir, owner) else { return Ok(None) };
         let lock = directory::lock(dir)?;
-        Ok(Some(Self { version, stored: Registers::open(dir)?.1, _lock: lock }))
+        Ok(Some(Self { version, stored: Registers::open(dir, None)?.1, _lock: lock }))
     }
 }
