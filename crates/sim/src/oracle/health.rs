@@ -1,6 +1,7 @@
 //! Which calls may fail, worked out from the faults that were injected and from nothing else.
 //!
-//! A site's writes need any two machines, and its reads all but one. They need another site only after
+//! A site's writes need any two machines, unless one has been away since they last had a majority. Its reads need all but one.
+//! They need another site only after
 //! restarts that leave too few nodes to vouch for its disks, or for bytes that its sound disks lack.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,11 +11,12 @@ use plait_model::{NodeId, SiteId};
 use plait_protocol::Now;
 
 use super::Oracle;
+use super::attendance::Attendance;
 use super::history::Op;
 use crate::ms;
 
 /// How long things must stay as they are before a site has to have adapted.
-const ADAPTS_IN: Duration = ms(2000);
+pub(super) const ADAPTS_IN: Duration = ms(2000);
 /// How long after that a call that was already waiting may take.
 const FINISHES_IN: Duration = ms(3000);
 
@@ -28,6 +30,9 @@ pub struct Faults {
     pub full: BTreeSet<NodeId>,
     /// Those that ail only by being below their reserve. They refuse data, and must do all else.
     pub cramped: BTreeSet<NodeId>,
+    pub stopped: BTreeSet<NodeId>,
+    /// Those of them that will be unable to prove their disks current, as after a reboot.
+    pub off: BTreeSet<NodeId>,
     /// Nodes whose disks say that they have never caught up.
     pub blank: BTreeSet<NodeId>,
     /// Sites with a fault between them, in both orders.
@@ -40,7 +45,7 @@ pub struct Faults {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Excuse {
-    /// Fewer than two of the site's machines are sound.
+    /// Fewer than two of the site's machines are sound, and have been so since a majority was.
     Writes(SiteId),
     /// It lacks more than one machine.
     Leases(SiteId),
@@ -49,6 +54,7 @@ pub enum Excuse {
     /// It lacks more than one machine, or it needs another site and has none.
     Reads(SiteId),
     /// A node has started or been damaged, not all have been sound since, and a second machine is affected. Or a gap may hide writes.
+    /// A machine that had stopped in good time counts for neither.
     Witnesses(SiteId),
     /// Anything at all is wrong inside the site.
     Unsound(SiteId),
@@ -86,6 +92,7 @@ struct Site {
     may_be_behind: bool,
     /// See [`Excuse::Blind`]. That prepared floor may lie on any disk that it has not heard since.
     is_blind: bool,
+    attendance: Attendance,
     /// Since when it has been in touch with each other site, without a break.
     in_touch: BTreeMap<SiteId, Now>,
 }
@@ -162,6 +169,7 @@ impl Oracle {
             let active = at(id, &faults.ailing);
             let ailing = lately(&mut site.ailing, &(&active - &faults.cramped), now);
             let full = lately(&mut site.full, &at(id, &faults.full), now);
+            site.attendance.review(&self.members[&id], faults, &ailing);
             site.was_full |= !full.is_empty();
             let was_full = site.was_full;
             let reaches =
@@ -195,8 +203,10 @@ impl Oracle {
                         && self.has_lost_current_data()
                 };
                 let (members, absent) = (&self.members[&id], &ailing | &active);
-                let speak = (&(members - &absent) - &site.blank).len();
-                let is_new = speak == 0 && !self.newest.contains_key(&id) && heard.iter().any(|&it| it < id);
+                let speak = site.attendance.count_speakers(&(&(members - &absent) - &site.blank));
+                let is_new = (members - &absent).is_subset(&site.blank)
+                    && !self.newest.contains_key(&id)
+                    && heard.iter().any(|&it| it < id);
                 let awaits_a_node = !is_new && !absent.is_empty() && 2 * speak < members.len();
 
                 let is_done = !site.started.is_empty()
@@ -207,6 +217,7 @@ impl Oracle {
                     && !lacks_the_past();
                 if is_done {
                     site.started.clear();
+                    site.attendance.caught_up(&absent);
                     site.blank.retain(|node| absent.contains(node));
                     site.was_vouched_for &= heard.is_empty();
                     site.has_ever_caught_up = true;
@@ -230,7 +241,10 @@ impl Oracle {
             };
             let is_full = !full.is_empty() && !self.can_write_without(id, &(&ailing | &full));
             excuses.extend(is_full.then_some(Excuse::Full(id)));
-            excuses.extend((!self.can_write_without(id, &ailing)).then_some(Excuse::Writes(id)));
+            excuses.extend(
+                (!self.can_write_without(id, &(&ailing | &site.attendance.barred)))
+                    .then_some(Excuse::Writes(id)),
+            );
             let knows_better = |&other: &SiteId| {
                 other == id || self.health.sites.get(&other).is_some_and(|it| !it.may_be_behind)
             };
@@ -246,12 +260,17 @@ impl Oracle {
             excuses.extend((!self.can_do_without(id, &ailing)).then_some(Excuse::Leases(id)));
             excuses.extend((is_in_doubt || lacks_bytes()).then_some(Excuse::Reads(id)));
             excuses.extend((!unsound.is_empty()).then_some(Excuse::Unsound(id)));
-            site.unproven.retain(|_| !(unsound.is_empty() && full.is_empty()));
-            let lacks_witnesses =
-                !site.unproven.is_empty() && self.machines(&(&site.unproven | &(&unsound | &full))) > 1;
+            let troubled = &(&unsound | &full) - &site.attendance.excluded(&self.members[&id], &ailing);
+            site.unproven.retain(|_| !troubled.is_empty());
+            let unsure = &site.unproven | &troubled;
+            let lacks_witnesses = !site.unproven.is_empty() && self.machines(&unsure) > 1;
             let has_a_gap = || self.batches_beyond(id, |_| true).any(|(lane, _)| lane.author().site == id);
             let may_hide = lacks_witnesses || (self.disks.damaged.is_some() && has_a_gap());
             excuses.extend(may_hide.then_some(Excuse::Witnesses(id)));
+            let can_publish = 2 * (&self.members[&id] - &unsound).len() > self.members[&id].len();
+            let is_alone =
+                can_publish && !may_hide && unsure.is_subset(&faults.stopped) && self.machines(&unsure) == 1;
+            site.attendance.note_lone_absence(now, is_alone.then_some(unsure));
             is_quiet &= unsound.is_empty() && full.is_empty();
             if ailing.is_empty() {
                 self.note_told(id, &told, now.saturating_sub(ADAPTS_IN));

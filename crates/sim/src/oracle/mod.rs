@@ -5,6 +5,7 @@
 
 mod access;
 mod answers;
+mod attendance;
 mod copies;
 mod disks;
 mod durable;

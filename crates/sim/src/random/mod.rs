@@ -1,5 +1,6 @@
 //! A whole run from one seed: a cluster's shape, a workload and a mix of faults.
 
+mod absences;
 mod backlog;
 mod changes;
 mod emphasis;
@@ -20,6 +21,7 @@ use std::rc::Rc;
 use futures::future::{join, join_all, join5};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
+pub use self::absences::ABSENT;
 use self::emphasis::Emphasis;
 pub use self::emphasis::{EMPHATIC, INTACT};
 pub use self::room::deletes_free_everything;
@@ -69,6 +71,9 @@ fn load_nodes(sim: &Sim) {
 /// # Panics
 /// When a promise is broken.
 pub fn run(seed: u64, trace: Trace) -> Record {
+    if seed >= ABSENT {
+        return absences::run(seed, trace);
+    }
     let emphasis = Emphasis::of(seed);
     let shapes = shapes(seed, emphasis);
     Sim::run(seed, &shapes.clone(), trace, async move |sim| {

@@ -186,7 +186,7 @@ async fn strike(stage: &Stage, fault: Fault, node: NodeId) {
             crash(&[node], Crash::Kill).await
         }
         EmptyDisk | OlderDisk => {
-            let older = (fault == OlderDisk).then(|| sim.world().back_up(node));
+            let older = (fault == OlderDisk).then(|| sim.world().image(node));
             sim.sleep(older.as_ref().map_or(ms(0), |_| sim.a_while(ms(2000)))).await;
             sim.world().replace_disk(node, older);
             crash(&[node], Crash::PowerLoss).await;

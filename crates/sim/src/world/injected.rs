@@ -68,6 +68,8 @@ impl World {
             if host.conditions.fullness != Fullness::Roomy || host.conditions.capacity.is_some() {
                 faults.full.insert(node);
             }
+            faults.stopped.extend(host.process.is_none().then_some(node));
+            faults.off.extend((host.process.is_none() && !host.disk.is_proven).then_some(node));
             faults.blank.extend(self.is_blank(node).then_some(node));
             let is_hindered = faults.ailing.contains(&node) || faults.severed.contains(&node);
             let is_cramped = matches!(host.conditions.fullness, Fullness::Small | Fullness::Nearly);

@@ -33,6 +33,11 @@ fn twenty_that_harm_no_disk() {
 }
 
 #[test]
+fn forty_with_long_absences() {
+    pass(random::ABSENT..random::ABSENT + 40);
+}
+
+#[test]
 fn a_seed_gives_the_same_trace_twice() {
     let records = [0, 1, 2, 3].map(|seed| random::run(seed, Trace::Digest));
     assert_eq!(records, [0, 1, 2, 3].map(|seed| random::run(seed, Trace::Digest)));
