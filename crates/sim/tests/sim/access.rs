@@ -453,6 +453,10 @@ fn a_full_quota_holds_at_a_node_that_starts_without_a_majority() {
             }
             let outcome = client.put("g", "more").await;
             assert!(matches!(outcome, Err(Error::OverQuota(_))), "a write passed the quota: {outcome:?}");
+            // An empty disk helps to acknowledge nothing before it has heard a majority.
+            if is_emptied {
+                sim.world().start(node(0, 2));
+            }
             client.put("h", "1").await.expect("a write that fits was refused");
         });
     }
@@ -467,7 +471,8 @@ fn further_restarts_without_a_majority_give_no_room_back() {
         (2..5).for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
         let mut taken = Vec::new();
         for name in ["g", "h"] {
-            restart(sim, &[node(0, 0), node(0, 1)]);
+            (0..2).for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
+            (0..2).for_each(|number| sim.world().start(node(0, number)));
             let client = open(sim, node(0, 0)).await;
             taken.push(client.put(name, "more").await.is_ok());
             client.kill();

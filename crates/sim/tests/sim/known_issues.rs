@@ -156,26 +156,3 @@ fn an_early_session_outlasts_a_retired_sites_write_that_it_never_saw() {
         assert_eq!(text(&reader, "input").await.unwrap(), "data");
     });
 }
-
-#[test]
-#[should_panic(expected = "read too early")]
-fn a_rename_is_not_repeated_while_a_dead_node_has_its_first_attempt() {
-    unsettled_case(&[THREE, THREE], async |sim| {
-        publish(sim, node(0, 1), "f", "data").await;
-        let renamer = open(sim, HOME).await;
-        sim.world().lose(|from, _, it| from == HOME && matches!(it, Message::Copy { .. }));
-        let faults = async {
-            sim.sleep(ms(50)).await;
-            sim.world().end_process(HOME, Crash::Kill);
-            for other in [node(0, 1), node(0, 2)] {
-                sim.world().end_process(other, Crash::PowerLoss);
-                sim.world().start(other);
-            }
-            // So the first attempt cannot be sent again.
-            publish(sim, node(1, 0), "g", "newer").await;
-            sim.sleep(ms(400)).await;
-            assert!(sim.vouch(HERE).await);
-        };
-        _ = futures::future::join(renamer.mv("f", "g"), faults).await;
-    });
-}

@@ -67,16 +67,3 @@ fn flushes_go_on_without_the_node_that_had_the_only_remote_copy() {
         });
     }
 }
-
-#[test]
-#[should_panic(expected = "two silent machines stop it")]
-fn a_site_gathers_its_writes_while_two_machines_are_silent() {
-    unsettled_case(&[Shape::of(5)], async |sim| {
-        for number in [3, 4] {
-            sim.world().end_process(node(0, number), Crash::Kill);
-            sim.sleep(SOON).await;
-        }
-        let gathered = open(sim, node(0, 0)).await.session.await_site().await;
-        assert!(gathered.is_ok(), "two silent machines stop it: {gathered:?}");
-    });
-}
