@@ -34,9 +34,16 @@ impl Node {
 
     /// The owner has found that the disk comes from a backup. It says so before the first input.
     pub fn note_restore(&mut self) {
-        self.cx.note_restore();
+        self.cx.note_restore(true);
         self.voter.is_on_a_copy = true;
         self.voter.absences.note_restore(&mut self.cx);
+    }
+
+    /// Or that it may have gone back to a snapshot. The only site of a cluster has nobody to ask, and goes by its disks.
+    pub fn note_reboot(&mut self) {
+        if self.cx.cluster_topology().live_sites().count() > 1 {
+            self.cx.note_restore(false);
+        }
     }
 
     /// Whether the main zone's node has more than a backup's word for the topology and for the revocations.

@@ -119,13 +119,16 @@ impl Shared {
         let Process { config, router, threads, lookups: (lookups, lookup_threads), audit, halt, .. } =
             process;
         let (epoch, me, zone) = (Instant::now(), setup.me, placed.unwrap_or_default());
+        let has_rebooted = setup.disk.attendance.is_some() && !setup.disk.is_proven;
         let mut node = Node::in_zone(placed, setup, clocks(epoch));
         if process.is_restored {
             node.note_restore();
+        } else if has_rebooted {
+            node.note_reboot();
         }
         let core = Core {
             node,
-            is_restored: process.is_restored && placed.is_none(),
+            is_restored: (process.is_restored || has_rebooted) && placed.is_none(),
             peers: Peers::new(router.clone(), zone, me.site),
             replicas: Replicas::new(index_dir),
             clients: FxHashMap::default(),

@@ -169,7 +169,7 @@ impl TailRecovery {
                 let ask = Tails::AskCopied {
                     asker: cx.incarnation(),
                     partner,
-                    is_restored: cx.is_restored(),
+                    is_restored: cx.is_a_copy(),
                     lanes: question.clone(),
                 };
                 if now + PATIENCE / 2 >= self.until {
