@@ -14,10 +14,28 @@ use crate::port::{Machine, unexpected};
 use crate::{Quota, Result, Session, Usage};
 
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Other sites confirm a status within a round trip and a few of their polls.
+const CONFIRMS_IN: Duration = Duration::from_secs(3);
 
 impl Session {
+    /// What it says of other sites may be some seconds old.
     pub async fn status(&self) -> Result<Status> {
         self.ask_status(Call::Status).await
+    }
+
+    /// It says "caught up" only by what the nodes of every site have reported since this call began.
+    pub async fn confirmed_status(&self) -> Result<Status> {
+        let began = self.port().now();
+        loop {
+            let waited = self.port().now() - began;
+            let status = self.status().await?;
+            let is_news = |age: f64| age <= waited.as_secs_f64();
+            if !status.caught_up || status.links.iter().all(|link| link.news_age_s.is_some_and(is_news)) {
+                return Ok(status);
+            } else if waited > CONFIRMS_IN {
+                return Ok(Status { caught_up: false, ..status });
+            }
+        }
     }
 
     /// The status of any site that this one hears. It takes administrative credentials.
@@ -59,7 +77,7 @@ impl Session {
     }
 
     async fn status_with_index(&self) -> Result<Status> {
-        let mut status = self.status().await?;
+        let mut status = self.confirmed_status().await?;
         if status.publishing && status.waiting.is_none() {
             let ask = |read| self.port().call(Call::Read { at: At::Latest, read }, PATIENCE);
             let (answer, counts) = futures::join!(ask(Read::Voided), ask(Read::ConflictCounts));

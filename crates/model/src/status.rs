@@ -33,6 +33,8 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// The silent nodes that may have the only copy of an acknowledged write.
     pub hiding: Vec<String>,
+    /// The nodes that have been silent since before an operator vouched. They may yet bring an unacknowledged write.
+    pub vouched_over: Vec<String>,
     /// The nodes, at any site, that have been silent since another site restarted or was retired. They may have the last
     /// copy of one of its writes.
     pub unheard: Vec<String>,
@@ -176,6 +178,8 @@ pub struct LinkStatus {
     pub site: String,
     /// Since that site was last heard; `None` if this cutter never has.
     pub silent_s: Option<f64>,
+    /// What it says of each of its nodes that are up is no older than this.
+    pub news_age_s: Option<f64>,
     pub reachable: bool,
     /// It is heard, but too few of its nodes run for it to confirm a flush.
     pub lacks_majority: bool,

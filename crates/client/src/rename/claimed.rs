@@ -329,7 +329,12 @@ impl Rename {
                 return Err(self.in_doubt());
             }
         }
-        // If the first one shows after all, both move the same files to the same paths.
+        // The looks have done without such a node. An attempt that it brings back would show after the session's later writes.
+        let may_be_stored =
+            |sent: &Sent| self.session.port().inspect(|it| it.may_have_renamed(sent.key.time));
+        if self.sent.iter().any(may_be_stored) && !self.session.status().await?.vouched_over.is_empty() {
+            return Err(self.in_doubt());
+        }
         self.claimed = asked;
         Ok(Renamed::Interrupted)
     }

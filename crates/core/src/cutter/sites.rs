@@ -49,11 +49,13 @@ pub struct OtherSite {
     /// The step up to which it has ours.
     acknowledged: u64,
     /// When the roll call under way began, and what we had received by then.
-    calling: (Now, (u64, u64)),
+    calling: (Now, RollCall),
     /// Our last that has ended.
     roll_call: RollCall,
     /// The step of our listings that its last one followed.
     called_after: u64,
+    /// When this cutter sent the digest that its last one followed.
+    pub called_at: Option<Now>,
     underway: Underway,
     pub cut: Arc<Cut>,
     /// It covers the parts of that cut which the site does not have with their bytes.
@@ -207,9 +209,11 @@ impl Sites {
             let theirs = digest.news.listings.into_iter().filter(|(node, _)| node.site == from.site);
             theirs.for_each(|(node, listing)| roster.list(node, listing));
         }
-        let RollCall { received, step } = digest.roll_call;
+        let RollCall { received, answers, step } = digest.roll_call;
+        other.called_at = None;
         if received.0 == term && other.received.0 == digest.term && other.received.1 >= step {
             other.called_after = received.1.max(other.called_after);
+            other.called_at = answers.filter(|&(ours, _)| ours == term).map(|(_, sent)| sent);
         }
         if other.uncovered.len() >= MOST_UNCOVERED {
             let mut keep = false;
@@ -285,8 +289,9 @@ impl Sites {
                 cx.send_topology(told);
             }
             if roster.has_heard_all_since(other.calling.0) {
-                let (_, received) = std::mem::replace(&mut other.calling, (cx.now(), other.received));
-                other.roll_call = RollCall { received, step: roster.step };
+                let next = RollCall { received: other.received, answers: other.sent, step: 0 };
+                let (_, ended) = std::mem::replace(&mut other.calling, (cx.now(), next));
+                other.roll_call = RollCall { step: roster.step, ..ended };
             }
             let news = other.underway.pass(cx.now(), roster.news(other.acknowledged, Some(here)));
             let digest = Digest {

@@ -190,6 +190,12 @@ pub fn describe(
             && cx.topology().sites.iter().all(|site| hiding(site).is_empty()),
         nodes: nodes(cx, roster),
         hiding: hiding(cx.site()).into_iter().map(|node| cx.topology().node_name(node)).collect(),
+        vouched_over: cx
+            .attendance()
+            .vouched_over
+            .iter()
+            .map(|&node| cx.topology().node_name(node))
+            .collect(),
         unheard: unheard.into_iter().map(|node| cx.topology().node_name(node)).collect(),
         unflushed_bytes,
         short_of_copies_bytes: shortages
@@ -275,6 +281,7 @@ fn links(cx: &Context, sites: &Sites, cut: &Cut) -> Vec<LinkStatus> {
         LinkStatus {
             site: site.name.clone(),
             silent_s: other.heard.map(age),
+            news_age_s: other.called_at.map(age),
             reachable: sites.is_reachable(cx.now(), site.id),
             lacks_majority: sites.is_reachable(cx.now(), site.id) && !other.has_majority(),
             is_one_way: sites.is_one_way(cx.now(), site.id),

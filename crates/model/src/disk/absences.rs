@@ -91,10 +91,12 @@ pub enum Recall {
     Whole,
 }
 
-/// The last three fields hold only while the disk is [proven](super::Recovered::is_proven).
+/// The fields after `recall` hold only while the disk is [proven](super::Recovered::is_proven).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attendance {
     pub absences: Absences,
+    /// The nodes that were silent and not excluded when an operator vouched, until they are heard.
+    pub vouched_over: BTreeSet<NodeId>,
     pub recall: Recall,
     /// It has heard a majority since its disk can last have gone back.
     pub is_admitted: bool,

@@ -194,6 +194,10 @@ impl Outbox {
         self.queue.get(self.sent).is_some_and(is_one) && !self.is_inside_change()
     }
 
+    pub fn is_set_aside(&self, time: Time) -> bool {
+        self.set_aside.contains(&time)
+    }
+
     /// Its caller no longer waits for the rename with this time. True if that has been set aside.
     pub fn end_rename(&mut self, time: Time) -> bool {
         self.queue.iter_mut().filter(|queued| queued.op.time == time).for_each(|it| it.is_abandoned = true);

@@ -24,6 +24,11 @@ impl<W> Session<W> {
         }
     }
 
+    /// Whether the claimed rename with this time has been refused, though some node may have stored it.
+    pub fn may_have_renamed(&self, time: Time) -> bool {
+        self.outbox.is_set_aside(time)
+    }
+
     pub(super) fn refused(&mut self, seq: Seq, mut error: Error, elsewhere: bool) {
         self.outbox.rewind(seq);
         // An owner that outlasts refusals also outlasts a site that waits, and so does a claimed creation or removal.

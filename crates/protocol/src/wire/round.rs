@@ -487,6 +487,8 @@ pub struct Digest {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RollCall {
     pub received: (u64, u64),
+    /// Like [`Digest::answers`], as of then.
+    pub answers: Option<(u64, Duration)>,
     pub step: u64,
 }
 

@@ -299,6 +299,11 @@ impl Oracle {
         [Excuse::Backlog(site), Excuse::Anywhere].into_iter().any(|excuse| self.has_held(excuse, since))
     }
 
+    /// Whether its site need not have got over a fault of the node's.
+    pub(super) fn has_ailed_lately(&self, node: NodeId) -> bool {
+        self.health.sites.get(&node.site).is_some_and(|site| site.ailing.contains_key(&node))
+    }
+
     /// Whether `excuse` has held at any time from `since` on.
     pub fn has_held(&self, excuse: Excuse, since: Now) -> bool {
         self.health.excuses.get(&excuse).is_some_and(|&last| since <= last + REVIEW_EVERY)

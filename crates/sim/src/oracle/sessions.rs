@@ -1,10 +1,9 @@
 //! What each session has written and seen, and the promises about its writes, flushes and order keys.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use plait_model::status::Status;
-use plait_model::{Attrs, Change, OrderKey, Path, Piece, Position, SessionId, SiteId, Time, View};
+use plait_model::status::{NodeStatus, Status};
+use plait_model::{Attrs, Change, NodeId, OrderKey, Path, Piece, Position, SessionId, SiteId, Time, View};
 use plait_protocol::early::EarlyCut;
 use plait_protocol::wire::client::{self as wire, Call, CallId, Reply, Request};
 use plait_protocol::{Error, Now};
@@ -12,10 +11,6 @@ use plait_protocol::{Error, Now};
 use super::durable::LATELY;
 use super::history::{Op, OpId, OpSet};
 use super::{Effect, Excuse, Oracle, Relocation, Sight};
-use crate::ms;
-
-/// How old the news behind "caught up" may be.
-const STATUS_SLACK: Duration = ms(5000);
 
 pub type SessionNumber = usize;
 
@@ -363,7 +358,7 @@ impl Oracle {
                 && (!self.disks.has_lost_one(site)
                     || (!self.was_vouched_over(op) && op.attempts.iter().all(|it| is_held(it.last))))
         };
-        past.ops.extend(self.accountable(past.taken, Some(site)).into_iter().filter(is_here));
+        past.ops.extend(self.accountable(past.taken, |node| node.site == site).into_iter().filter(is_here));
         past
     }
 
@@ -407,17 +402,15 @@ impl Oracle {
         })
     }
 
-    /// Those, and the ones that faults have left a single copy of since then, at `site` or else at any, unless an operator
-    /// has vouched for their own.
-    fn accountable(&self, time: Now, site: Option<SiteId>) -> Vec<OpId> {
+    /// Those, and the ones that faults have left a single copy of since then, at a node that `counts`, unless an operator
+    /// has vouched for their own site.
+    fn accountable(&self, time: Now, counts: impl Fn(NodeId) -> bool) -> Vec<OpId> {
         let (survives, withheld) = (self.survivors(), self.may_be_withheld());
         let is_left = |&id: &OpId| {
             let (op, session) = (&self.history.ops[id], &self.sessions[self.history.ops[id].session]);
             let is_there = |at: Position| {
                 let last = at.end - 1..at.end;
-                self.disks
-                    .holders_since(at.lane, &last, time)
-                    .any(|node| site.is_none_or(|it| it == node.site))
+                self.disks.holders_since(at.lane, &last, time).any(&counts)
             };
             session.own.has(id)
                 && op.returned.is_some_and(|at| at < time)
@@ -436,8 +429,15 @@ impl Oracle {
         self.checks.count("statuses");
         if status.caught_up {
             let shown = self.shown(&self.newest_cut(site).into());
-            let since = asked.saturating_sub(STATUS_SLACK);
-            let lacking = self.accountable(since, None).into_iter().find(|&op| !shown.has(op));
+            // No site can know that a disk has come back before it has heard that node.
+            let is_heard = |node: NodeId| {
+                let is_listed =
+                    |it: &NodeStatus| it.up && it.name == format!("{}-{}", status.site, node.number);
+                (node.site == site && status.nodes.iter().any(is_listed))
+                    || !self.has_ailed_lately(node)
+                    || !self.disks.former.iter().any(|&(other, ..)| other == node)
+            };
+            let lacking = self.accountable(asked, is_heard).into_iter().find(|&op| !shown.has(op));
             let lacking = lacking.map(|op| self.history.ops[op].key);
             require!(lacking.is_none(), "status: {lacking:?} is not visible, yet {status:?}");
         }

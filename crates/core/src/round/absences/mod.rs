@@ -14,6 +14,7 @@ use std::sync::Arc;
 use plait_model::NodeId;
 use plait_model::disk::absences::{Absences, Attendance, Phase, Recall, Step};
 use plait_model::disk::{Job, JobId, Recovered};
+use plait_model::status::WitnessState;
 use plait_protocol::wire::absences::{AbsenceMessage, Answer, Purpose};
 use plait_protocol::wire::locks::LockMessage;
 use plait_protocol::wire::peer::{Message, RequestId};
@@ -56,6 +57,10 @@ fn send(cx: &mut Context, to: NodeId, purpose: Purpose) {
     cx.send(to, Message::Absences(AbsenceMessage { absences: cx.absences().clone(), purpose }));
 }
 
+fn is_silent(cx: &Context, node: NodeId) -> bool {
+    cx.topology().member(node).is_some() && cx.witness_state(node) == WitnessState::Silent
+}
+
 fn tell_all(cx: &mut Context) {
     let others: Vec<_> = cx.members().filter(|&node| node != cx.me()).collect();
     others.into_iter().for_each(|node| send(cx, node, Purpose::Tell));
@@ -70,7 +75,7 @@ pub fn recover(disk: &mut Recovered) -> Attendance {
         return stored;
     }
     let recall = stored.recall.min(Recall::Unproven);
-    Attendance { absences: stored.absences, recall, ..Attendance::default() }
+    Attendance { recall, is_admitted: false, has_cuts: false, noted: BTreeSet::new(), ..stored }
 }
 
 impl AbsenceKeeper {
@@ -89,7 +94,13 @@ impl AbsenceKeeper {
 
     /// An operator gives their word that the disk is current.
     pub fn note_vouch(&mut self, cx: &mut Context) {
-        self.amend(cx, |it| (it.recall, it.is_admitted, it.has_cuts) = (Recall::Whole, true, true));
+        let is_open =
+            |&node: &NodeId| is_silent(cx, node) && cx.absences().of(node).phase() != Phase::Excluded;
+        let silent: Vec<_> = cx.members().filter(is_open).collect();
+        self.amend(cx, |it| {
+            (it.recall, it.is_admitted, it.has_cuts) = (Recall::Whole, true, true);
+            it.vouched_over.extend(silent);
+        });
     }
 
     fn amend(&mut self, cx: &mut Context, change: impl FnOnce(&mut Attendance)) {
@@ -231,7 +242,11 @@ impl AbsenceKeeper {
     pub fn tick(&mut self, cx: &mut Context, is_witness: bool, has_cuts: bool) {
         if self.reviewing.due(cx.now(), cx.pace().heartbeat) || (has_cuts && !cx.attendance().has_cuts) {
             let noted = self.notes.due(cx, is_witness);
-            self.amend(cx, |it| (it.noted, it.has_cuts) = (noted, it.has_cuts || has_cuts));
+            let silent =
+                cx.attendance().vouched_over.iter().copied().filter(|&it| is_silent(cx, it)).collect();
+            self.amend(cx, |it| {
+                (it.noted, it.vouched_over, it.has_cuts) = (noted, silent, it.has_cuts || has_cuts)
+            });
         }
     }
 }
