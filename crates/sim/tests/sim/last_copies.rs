@@ -149,7 +149,7 @@ fn a_write_that_can_never_show_is_refused_while_a_node_is_unheard() {
 /// The site may only be split, so it has to acknowledge.
 #[test]
 fn with_two_machines_unheard_such_a_write_is_acknowledged_and_listed_as_lost() {
-    for size in [4, 5] {
+    for size in [5, 6] {
         unsettled_case(&[Shape { nodes: size, ..BRIEF }, BRIEF], async move |sim| {
             let client = open(sim, HOME).await;
             client.put("f", "flushed").await.unwrap();
@@ -209,7 +209,8 @@ fn a_partner_that_has_lost_its_disk_since_it_confirmed_is_asked_again() {
     case(&[THREE], async |sim| {
         let client = open(sim, HOME).await;
         let holders = || back_up(sim, 0).into_iter().filter(|(_, disk)| disk.sound().next().is_some());
-        sim.world().change(HOME, |it| it.sync = ms(800));
+        // No sync then takes a second, after which the node would give its lane up.
+        sim.world().change(HOME, |it| it.sync = ms(600));
         let put = client.start("f", Effect::Put("data".into())).await.unwrap();
         sim.sleep(ms(30)).await;
         let (partner, _) = holders().next().unwrap();
