@@ -33,6 +33,8 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// The silent nodes that may have the only copy of an acknowledged write.
     pub hiding: Vec<String>,
+    /// The silent nodes that are known to hide none.
+    pub excluded: Vec<String>,
     /// The nodes that have been silent since before an operator vouched. They may yet bring an unacknowledged write.
     pub vouched_over: Vec<String>,
     /// The nodes, at any site, that have been silent since another site restarted or was retired. They may have the last

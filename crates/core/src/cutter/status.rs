@@ -190,6 +190,7 @@ pub fn describe(
             && cx.topology().sites.iter().all(|site| hiding(site).is_empty()),
         nodes: nodes(cx, roster),
         hiding: hiding(cx.site()).into_iter().map(|node| cx.topology().node_name(node)).collect(),
+        excluded: cx.excluded().into_iter().map(|node| cx.topology().node_name(node)).collect(),
         vouched_over: cx
             .attendance()
             .vouched_over
