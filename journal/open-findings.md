@@ -75,7 +75,7 @@ and the operator retires a site that a new cluster never met. The other six, suc
 
 | Seed | What fails |
 | --- | --- |
-| 2040002519 at `eed5958d` | After a vouch, [a rename is repeated](bugs/stale_writes/a_rename_is_not_repeated_while_a_dead_node_has_its_first_attempt.md) while a dead node has its first attempt. It has a marked test. |
+| 2040002519 at `eed5958d` | After a vouch, [a rename is repeated](bugs/stale_writes/a_rename_is_not_repeated_while_a_dead_node_has_its_first_attempt.md) while a dead node has its first attempt. Fixed. |
 | 40012543, 40022649 at `eed5958d` | A retirement [ends an early session needlessly](bugs/stalls/an_early_session_outlasts_a_retired_sites_write_that_it_never_saw.md). It has a marked test. |
 | 41002010 at `eed5958d` | Two of a site's disks are emptied, the third node is down, and the operator vouches falsely before any site has answered. The site shows an old view as it fills, and publishes a rename of bytes that were freed. That is K19's open part, and has no scripted test. One script, which held back the delete's lane as the site filled, did not show it: the rename waited. |
 | 40009677 at `0bf41153` | A site stays 8 bytes short of copies. Every node had freed those two writes, which a later truncation had taken. After a restart, holders seek them as archived, and cannot give up while a destroyed site is unretired. No file needs them. They probably turned void after they were freed, but seven scripts of that did not show it. |
