@@ -47,9 +47,12 @@ async fn lose_track_of_a_rename(sim: &Sim, renamer: Client) {
     renamer.kill();
     sim.world().end_process(pair[0], Crash::Kill);
     sim.world().replace_disk(pair[1], Some(older));
+    // Otherwise the site would not trust that disk, and would wait.
+    sim.world().end_process(node(0, 2), Crash::PowerLoss);
     sim.sleep(ms(200)).await;
     sim.world().heal([apart]);
     sim.world().start(pair[1]);
+    sim.world().start(node(0, 2));
 }
 
 #[test]
