@@ -111,7 +111,7 @@ pub enum Waiting {
     ForData {
         bytes: u64,
     },
-    /// Its disks are copies, so their topology may lack a site, a placement or a removal.
+    /// Its disks are copies or unproven, so their topology may lack a site, a placement or a removal.
     ForPlacement,
     /// It was vouched for, but its disks lack a part of what they have published.
     ForLostBatches,
@@ -129,7 +129,7 @@ impl fmt::Display for Waiting {
             ),
             Self::ForPlacement => f.write_str(
                 "to hear the present placement and sites from a node that was not restored, or from all other sites (its \
-                 disks are copies; if they are the newest that are left, run `plait admin vouch`)",
+                 disks are copies, or it has rebooted; if they are the newest that are left, run `plait admin vouch`)",
             ),
             Self::ForLostBatches => f.write_str(
                 "for another site, since its disks lack data that they have published and so cannot be vouched for (if \
@@ -139,7 +139,8 @@ impl fmt::Display for Waiting {
                 "for a site that has the data, since its own disks are new and cannot be vouched for (in a new \
                  cluster, vouch for the first site)",
             ),
-            Self::ForNodes => f.write_str("for more of the nodes that have its data"),
+            Self::ForNodes => f.write_str("for more of the nodes that have its data (start them, or if you know that the others' disks are current, \
+                 run `plait admin vouch`)"),
             Self::ForTopology { version } => write!(f, "for version {version} of the topology"),
             Self::ForData { bytes } => write!(f, "to catch up with another site, by {bytes} bytes"),
         }

@@ -14,8 +14,7 @@ use crate::state::refusal::Refusal;
 
 const NEEDS_AUTHORITY: &str = "the site has heard no other since it restarted, and may have missed a revocation, so this \
                                takes a deployment directory with the cluster's authority.key";
-const MAY_BE_REMOVED: &str =
-    "the node runs on a copy of its disk, and may have been removed since that was made; see `plait status`";
+const MAY_BE_REMOVED: &str = "the node runs on a copy of its disk or has rebooted, and may have been removed since; see `plait status`";
 
 /// What the guard makes of a request.
 enum Verdict {

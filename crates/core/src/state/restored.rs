@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use plait_model::disk::absences::Phase;
+use plait_model::status::WitnessState;
 use plait_model::topology::ZoneId;
 use plait_model::{NodeId, SiteId};
 
@@ -51,7 +52,9 @@ impl Context {
         let was_dead = |node| !self.is_a_copy() && self.absences().of(node).phase() == Phase::Excluded;
         self.is_restored()
             && (self.cluster.whole.live_sites().count() == 1
-                || self.members().any(|node| !self.directory().is_up(node) && !was_dead(node)))
+                || self
+                    .members()
+                    .any(|node| self.witness_state(node) == WitnessState::Silent && !was_dead(node)))
     }
 
     /// Whether its disk is known to be a copy, and it has only that one's word.

@@ -168,6 +168,7 @@ pub fn run(seed: u64, trace: Trace) -> Record {
             run.check_token(sim.pick(&run.nodes)).await;
         }
         sim.settle().await;
+        sim.sleep(ms(2000)).await;
         run.lose_machines_in_turn().await;
     })
 }

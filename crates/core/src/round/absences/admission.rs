@@ -56,7 +56,8 @@ impl Admission {
         {
             return Verdict::Recalled;
         }
-        self.call.repeat(cx, |answer| answer.recall == Recall::Whole);
+        // Any of them may come to recall more, or reboot.
+        self.call.repeat(cx, |_| false);
         if cx.attendance().is_admitted {
             let is_power_cut = (whole == 0 && meet_every_majority(cx, unproven))
                 || self.call.heard(cx).any(|(_, it)| it.has_relied_on_caller);
