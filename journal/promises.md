@@ -11,7 +11,7 @@ A name is a test that is expected to fail. Unless a row says otherwise, no fix o
 | Entries | The stronger promise | Outcome |
 | --- | --- | --- |
 | W1, W11, W15, D29 | Any two machines acknowledge writes. | **Open.** Every write but a plain one needs a view and a claim. Renames without their voters broke the order of changes of name. `any_two_machines_save_a_file`; the empty disk has no marked test. |
-| W2, D16, D21 | `plait flush` covers all that the site has acknowledged. | **Open** after a rollback to a volume's snapshot, with [a fix left to try](no-fix.md): `an_image_that_no_node_can_tell_from_a_restart_excuses_nothing`. The simulation's lost flushes were errors of its oracle. |
+| W2, D16, D21 | `plait flush` covers all that the site has acknowledged. | [Fixed](dead-machines.md) for one rollback to a volume's snapshot. The simulation's lost flushes were errors of its oracle. |
 | W3 | Close-to-open holds whatever the clocks do. | Restored for opens on a suspended machine. **Open** for a virtual one whose clocks stand still. No test. |
 | W4 | No call waits for a mount that only reads. | **Open.** `a_stopped_mount_that_only_read_delays_no_writer` |
 | W5 | A mount sends a queued write within 5 ms. | **Restored**, by reading: the queue's limit is still 5 ms. Only an untraced append is gathered for about 2 ms before it is queued. |
@@ -41,7 +41,7 @@ A name is a test that is expected to fail. Unless a row says otherwise, no fix o
 | D23 | Every write waits for two disks. | **Open** for a mount's `write`. `a_mounts_write_returns_only_once_it_is_on_two_disks` |
 | D24 | Beside two absent nodes, a look-up fails rather than miss a file. | **Holds** unless an operator vouches. The mount's page was out of date. |
 | D25 | An acknowledged write shows, was overwritten or is listed. | **Open** behind a gap in its lane. No marked test. |
-| D26 | "Caught up" is never false. | One cause is fixed. **Open** for 5 s after a write's only copy has come back, which the oracle excuses. No test. |
+| D26 | "Caught up" is never false. | Both causes are fixed: see [the second](bugs/views/no_site_is_caught_up_by_old_news.md). |
 | D28 | No marker shows before its data. | **Open.** `no_marker_follows_a_refused_file_once_there_is_room` |
 | D30, D31 | A power cut needs no operator. | **Open** for locks and mounts. `mv_goes_on_while_a_node_is_late_after_a_power_cut`. Python's and `plait mv`'s renames do go on. |
 | D32 | `health` passes if jobs can work. | **The pages agree.** It warns while locks wait, and fails once they fail, which is the bug above. |

@@ -1,5 +1,7 @@
 # A restart beside a dead node
 
+[Exclusions](dead-machines.md) have since replaced the notes that this page chose, and their tests.
+
 D is a dead node, and R one that restarts. R was then [no witness](witnesses.md) until D was heard, so `plait flush`, `rmdir` and a directory's `mv` failed until an
 operator vouched. The fear is one write: R and D acknowledged it together, it was never published, and R's disk has lost it.
 

@@ -7,4 +7,4 @@
 **Fix.** The roundup names the notes on which it relies, and a node that has seen one of them erased does not answer.
 [What no node has seen cannot be caught](../../restarts-beside-a-dead-node.md#no-rule-catches-the-rest).
 
-**Test.** `absent::an_image_excuses_nothing_while_any_node_knows_that_its_note_was_erased` in the simulator.
+**Test.** `absent::dead::no_old_disk_excuses_a_dead_node` in the simulator. [Exclusions](../../dead-machines.md) have since replaced those notes.

@@ -10,6 +10,6 @@
 
 **Cost.** At three nodes, a restore beside a dead node stops new views until that node returns or an operator vouches.
 
-**What is left.** A snapshot of a volume is not known to be a copy. Nor is a copy whose node restarts once more after it has heard the others. A site whose running nodes are all copies still goes by their majority.
+**Later.** A snapshot of a volume, and a copy whose node restarted once more, [count for nothing either](a_rolled_back_node_passed_for_a_restarted_one.md). A site whose running nodes are all copies still goes by their majority.
 
 **Test.** `test_a_restored_node_and_one_that_lagged_deny_no_file_of_a_dead_one`.
