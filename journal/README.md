@@ -55,6 +55,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Finished lanes stay in what a cut means, and leave what is copied and sent](finished-lanes.md)
 - [Former keys: a signed list that a client gets from other nodes](former-keys.md)
 - [Freeing: holders ask, replicas scan, disks rewrite](freeing.md)
+- [Machines that die at different times](dead-machines.md)
 - [fsspec in bulk: one refresh and one publication for a call](fsspec-in-bulk.md)
 - [Full disks are not broken disks](full-disks.md)
 - [Fuzzing for 0.12.0](fuzzing-of-0.12.md)
