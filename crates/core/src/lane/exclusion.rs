@@ -3,8 +3,10 @@
 //! All other nodes first store that they must not pair with it. A read barrier then finds what they had with it. Once that is
 //! published it is [excluded](Phase::Excluded), and a machine that fails later is again the only one.
 
+use std::collections::BTreeMap;
+
 use plait_model::NodeId;
-use plait_model::disk::absences::{Absences, Phase};
+use plait_model::disk::absences::{Absences, Phase, Step};
 use plait_model::status::WitnessState;
 use plait_protocol::Now;
 use plait_protocol::wire::absences::{AbsenceMessage, Purpose};
@@ -30,8 +32,8 @@ struct Attempt {
 #[derive(Default)]
 pub struct Exclusion {
     attempt: Option<Attempt>,
-    /// The last that it has suspended, and when. A node that only the cutter cannot hear returns each time.
-    last: Option<(Vec<NodeId>, Now)>,
+    /// Each node's last step of a return, and when this one heard of it.
+    returns: BTreeMap<NodeId, (Step, Now)>,
 }
 
 impl Exclusion {
@@ -50,6 +52,12 @@ impl Exclusion {
     }
 
     pub fn review(&mut self, cx: &mut Context, voter: &mut Voter) {
+        let is_return = |(_, step): &(_, Step)| matches!(step.phase(), Phase::Returning | Phase::Present);
+        for (node, step) in cx.absences().steps().filter(is_return) {
+            if self.returns.get(&node).is_none_or(|&(known, _)| known < step) {
+                self.returns.insert(node, (step, cx.now()));
+            }
+        }
         if voter.cutter() != Some(cx.me()) || !voter.is_quorate(cx) || !cx.is_caught_up() {
             return self.attempt = None;
         }
@@ -69,10 +77,11 @@ impl Exclusion {
             return;
         }
         self.attempt = None;
-        let is_a_repeat = |(last, at): &(_, Now)| *last == down && cx.now() < *at + cx.pace().suspicion * 2;
-        if !self.last.as_ref().is_some_and(is_a_repeat) {
+        // A node returns before it is listed as up, and one that only the cutter cannot hear returns each time.
+        let has_just_returned =
+            |node| self.returns.get(node).is_some_and(|&(_, at)| cx.now() < at + cx.pace().suspicion);
+        if !down.iter().any(has_just_returned) {
             voter.absences.announce(cx, &suspended);
-            self.last = Some((down, cx.now()));
             self.attempt = Some(Attempt { suspended, without, stage: Stage::Storing(RollCall::new(cx)) });
         }
     }

@@ -6,9 +6,10 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use plait_model::{NodeId, SiteId};
 use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::round::ToVoter;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
-use crate::{Crash, Disk, Record, Shape, Sim, Trace, ms};
+use crate::{Client, Crash, Disk, Record, Shape, Sim, Trace, ms};
 
 /// The first seed of such a run.
 pub const ABSENT: u64 = 10_000_000_000;
@@ -54,16 +55,21 @@ impl Run {
         self.nodes.iter().copied().filter(|&it| self.sim.world().is_running(it)).collect()
     }
 
+    /// No write is published when it returns.
     async fn write_at(&self, nodes: &[NodeId]) {
-        let write = async |&node| {
-            let Some(Ok(writer)) = self.sim.within(ms(1000), self.sim.open(node)).await else { return };
-            let path = format!("{node}/{:?}", self.sim.now());
-            if let Some(Ok(_)) = self.sim.within(ms(1000), writer.put(&path, "data")).await {
-                self.sim.world().oracle.checks.count("writes beside absent nodes");
+        let sim = &self.sim;
+        let writers = join_all(nodes.iter().map(|&node| sim.within(ms(1500), sim.open(node)))).await;
+        let unpublished =
+            sim.world().lose(|_, _, it| matches!(it, Message::ToVoter(ToVoter::Propose { .. })));
+        let write = async |writer: Client| {
+            let path = format!("{}/{:?}", writer.beside, sim.now());
+            if let Some(Ok(_)) = sim.within(ms(1000), writer.put(&path, "data")).await {
+                sim.world().oracle.checks.count("writes beside absent nodes");
             }
             writer.kill();
         };
-        join_all(nodes.iter().map(write)).await;
+        join_all(writers.into_iter().flatten().flatten().map(write)).await;
+        sim.world().heal([unpublished]);
     }
 
     /// Whether the site gave one.
@@ -92,7 +98,6 @@ impl Run {
         self.split_off(&some);
         some.iter().filter(|_| sim.one_in(3)).for_each(|&node| self.stop(node));
         some.iter().for_each(|&node| self.resume(node));
-        let unpublished = sim.world().lose(|_, _, it| matches!(it, Message::ToVoter(_)));
         self.write_at(&some).await;
         for &node in some.iter().filter(|_| !sim.one_in(4)) {
             self.stop(node);
@@ -100,7 +105,6 @@ impl Run {
                 self.resume(node);
             }
         }
-        sim.world().heal([unpublished]);
         self.heal();
     }
 

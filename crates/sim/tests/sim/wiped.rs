@@ -273,15 +273,15 @@ fn a_wiped_sites_flush_fails_if_another_site_has_heard_of_what_it_lost() {
     for is_heard in [true, false] {
         unsettled_case(&[THREE, THREE], async move |sim| {
             veteran(sim).await.kill();
-            let faults = match is_heard {
-                true => vec![stop_shipping(sim, |_| true)],
-                false => sim.world().isolate(SiteId(0)).into(),
+            let fault = match is_heard {
+                true => stop_shipping(sim, |_| true),
+                false => sim.world().lose(|from, to, _| from.site != to.site),
             };
             publish(sim, node(0, 0), "unshipped", "data").await;
             sim.sleep(ms(1000)).await;
             wipe(sim, 0);
             sim.sleep(AGES).await;
-            sim.world().heal(faults);
+            sim.world().heal([fault]);
             sim.sleep(AGES).await;
             // If it was not, every disk and process is as it would be without that write.
             assert_eq!(open(sim, node(0, 1)).await.flush_site(SOON).await.is_err(), is_heard);

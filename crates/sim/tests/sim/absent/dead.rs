@@ -3,6 +3,7 @@
 use plait_client::Path;
 use plait_model::SiteId;
 use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::round::ToVoter;
 use plait_sim::{Crash, Disk, node};
 
 use crate::*;
@@ -37,21 +38,22 @@ async fn gives_no_token(sim: &Sim) {
     assert!(open(sim, HOME).await.site_token(SOON).await.is_err(), "a token lacks an acknowledged write");
 }
 
-/// Cuts these nodes off from all others, and keeps them from publishing.
-fn set_apart(sim: &Sim, some: &'static [NodeId]) -> u64 {
-    sim.world().lose(move |from, to, it| {
-        some.contains(&from) != some.contains(&to)
-            || (some.contains(&from) && matches!(it, Message::ToVoter(_)))
-    })
+/// Cuts these nodes and their clients off from the rest of the site. Nothing that they send meanwhile ever arrives.
+fn set_apart(sim: &Sim, some: &'static [NodeId]) -> Vec<u64> {
+    let mut world = sim.world();
+    let others: Vec<_> = world.nodes_of(HERE).into_iter().filter(|node| !some.contains(node)).collect();
+    let lost = world.lose(move |from, to, _| some.contains(&from) != some.contains(&to));
+    world.cut(some, &others).into_iter().chain([lost]).collect()
 }
 
-/// Whether [`RESTARTED`] acknowledges a write.
+/// Whether a session beside [`RESTARTED`] gets a write acknowledged. That is not published when this returns.
 async fn acknowledges(sim: &Sim) -> bool {
-    let writer = open(sim, RESTARTED).await;
+    let Ok(writer) = sim.open(RESTARTED).await else { return false };
+    let unpublished = sim.world().lose(|_, _, it| matches!(it, Message::ToVoter(ToVoter::Propose { .. })));
     let outcome = sim.within(ms(2000), writer.put("hidden", "x")).await;
-    let is_there = writer.home() == Some(RESTARTED);
+    sim.world().heal([unpublished]);
     writer.kill();
-    outcome.is_some_and(|it| it.is_ok()) && is_there
+    outcome.is_some_and(|it| it.is_ok())
 }
 
 #[test]
@@ -79,7 +81,7 @@ fn two_machines_that_are_cut_off_together_go_on_writing_and_stop_tokens() {
         futures::future::join_all(PAIR.map(|node| restart(sim, node, Crash::Kill))).await;
         assert!(acknowledges(sim).await);
         gives_no_token(sim).await;
-        sim.world().heal([apart]);
+        sim.world().heal(apart);
     });
 }
 
@@ -104,7 +106,7 @@ fn a_long_absent_node_acknowledges_nothing_apart_from_the_majority() {
             sim.world().set_paused(DEAD, false);
             assert!(!acknowledges(sim).await, "the majority cannot know of this write");
             open(sim, HOME).await.site_token(SOON).await.unwrap();
-            sim.world().heal([apart]);
+            sim.world().heal(apart);
         });
     }
 }
@@ -118,7 +120,7 @@ fn a_node_that_has_returned_with_a_majority_is_in_question_again() {
         let uncopied = sim.world().lose(|_, to, it| to == node(0, 3) && matches!(it, Message::Copy { .. }));
         assert!(acknowledges(sim).await);
         PAIR.into_iter().for_each(|node| sim.world().end_process(node, Crash::Kill));
-        sim.world().heal([apart, uncopied]);
+        sim.world().heal(apart.into_iter().chain([uncopied]));
         gives_no_token(sim).await;
     });
 }
@@ -181,7 +183,7 @@ async fn hide_a_write(sim: &Sim, majority: &'static [NodeId], disk: Disk) {
     assert!(acknowledges(sim).await);
     sim.world().end_process(DEAD, Crash::PowerLoss);
     sim.world().replace_disk(RESTARTED, Some(disk));
-    sim.world().heal([apart, uncopied]);
+    sim.world().heal(apart.into_iter().chain([uncopied]));
     sim.world().start(RESTARTED);
     sim.sleep(SOON).await;
 }
@@ -221,7 +223,7 @@ fn a_return_is_stored_before_the_two_acknowledge_more() {
         assert!(acknowledges(sim).await);
         PAIR.into_iter().for_each(|node| sim.world().end_process(node, Crash::Kill));
         assert!(sim.world().damage_a_batch(RESTARTED));
-        sim.world().heal([apart]);
+        sim.world().heal(apart);
         sim.world().start(RESTARTED);
         sim.sleep(AGES).await;
         assert_eq!(open(sim, HOME).await.session.status().await.unwrap().hiding, ["s0-2"]);
@@ -284,7 +286,7 @@ fn no_site_is_caught_up_once_a_disk_has_brought_back_a_writes_only_copy() {
         assert!(acknowledges(sim).await);
         let taken_out = sim.world().back_up(RESTARTED);
         PAIR.into_iter().for_each(|node| restart_with(sim, node, None));
-        sim.world().heal([apart]);
+        sim.world().heal(apart);
         sim.sleep(AGES * 2).await;
         let far = open(sim, node(1, 0)).await;
         assert!(far.status().await.unwrap().caught_up);
