@@ -1,4 +1,4 @@
-"""A machine that has rebooted may be on a snapshot of its volume, which no file shows. One that has not can prove that it is not."""
+"""A machine that has rebooted may be on a snapshot of its volume. Any other can prove that it is not."""
 
 import contextlib
 import shutil

@@ -58,12 +58,13 @@ impl Run {
     /// No write is published when it returns.
     async fn write_at(&self, nodes: &[NodeId]) {
         let sim = &self.sim;
-        let writers = join_all(nodes.iter().map(|&node| sim.within(ms(1500), sim.open(node)))).await;
+        let writers = join_all(nodes.iter().map(|&node| sim.within(ms(3000), sim.open(node)))).await;
         let unpublished =
             sim.world().lose(|_, _, it| matches!(it, Message::ToVoter(ToVoter::Propose { .. })));
         let write = async |writer: Client| {
             let path = format!("{}/{:?}", writer.beside, sim.now());
-            if let Some(Ok(_)) = sim.within(ms(1000), writer.put(&path, "data")).await {
+            // Without a majority, a session first waits for the time.
+            if let Some(Ok(_)) = sim.within(ms(5000), writer.put(&path, "data")).await {
                 sim.world().oracle.checks.count("writes beside absent nodes");
             }
             writer.kill();

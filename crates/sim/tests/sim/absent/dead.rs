@@ -50,10 +50,10 @@ fn set_apart(sim: &Sim, some: &'static [NodeId]) -> Vec<u64> {
 async fn acknowledges(sim: &Sim) -> bool {
     let Ok(writer) = sim.open(RESTARTED).await else { return false };
     let unpublished = sim.world().lose(|_, _, it| matches!(it, Message::ToVoter(ToVoter::Propose { .. })));
-    let outcome = sim.within(ms(2000), writer.put("hidden", "x")).await;
+    let outcome = writer.put("hidden", "x").await;
     sim.world().heal([unpublished]);
     writer.kill();
-    outcome.is_some_and(|it| it.is_ok())
+    outcome.is_ok()
 }
 
 #[test]
