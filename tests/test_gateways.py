@@ -21,6 +21,9 @@ def exchange(net, name):
         token = net.plait(site, "put", "-", path, "--flush", "--token", WAIT, input=data).stdout.strip()
         for other in set(net.sites) - {site}:
             assert net.plait(other, "cat", path, "--after", token, WAIT).stdout == data
+            net.plait(site, "put", "-", f"{path}-{other}", input=b"no token")
+            net.plait(other, "catch-up", "test", "--from", site, WAIT)
+            assert net.plait(other, "cat", f"{path}-{other}").stdout == b"no token"
 
 
 @contextlib.contextmanager

@@ -126,6 +126,12 @@ class View(Reading):
             raise ClosedError("the view is closed")
         return reader if reader.is_ours() else self._lease_again()
 
+    def _asking(self, asked: _native.Asked | None) -> Self:
+        """From now on a read fails if another site has more of its file."""
+        if asked:
+            self._fixed = self._reader().asking(asked)
+        return self
+
     def _lease_again(self) -> _native.Reader:
         with self._lock():
             if self._fixed and not self._fixed.is_ours():

@@ -233,6 +233,14 @@ class Session(Reading, Historical):
         """Makes later views include what `token` names. Raises TimeoutError if that takes too long."""
         self._link.connection().wait_for(_args.text("token", token), _args.seconds(timeout))
 
+    def catch_up(self, site: str | None = None, timeout: float | None = 30.0) -> None:
+        """Waits until this site, with its mounts, shows all that the others, or `site`, have acknowledged.
+
+        Raises TimeoutError, which names the site, once one has sent nothing of that for `timeout`.
+        """
+        name = None if site is None else _args.text("site", site)
+        self._link.connection().catch_up(name, _args.seconds(timeout))
+
     def view(self, cut: str | None = None, timeout: float | None = 30.0) -> View:
         """Fixes the present view, or opens another view's `cut`, for which it waits like `wait_for`.
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::{OsStringValueParser, TypedValueParser, ValueParser, ValueParserFactory};
-use plait_client::{Moment, Options, Path, Reader, Session, Token, Views};
+use plait_client::{Asked, Moment, Options, Path, Reader, Session, Token, Views};
 use plait_model::Container;
 pub use plait_model::access::ANY_CONTAINER;
 use plait_model::history::times::parse_duration;
@@ -166,6 +166,18 @@ impl When {
     }
 }
 
+/// Makes a read that chooses its own views, and starts it over if more of a file arrives from the site that wrote it.
+pub async fn read_whole<T>(session: &Session, read: impl AsyncFn(&Session) -> Result<T>) -> Result<T> {
+    let asked = Asked::default();
+    loop {
+        let outcome = read(&session.asking(&asked)).await;
+        if !asked.starts_over() {
+            asked.warning().into_iter().for_each(|warning| eprintln!("plait: {warning}"));
+            return outcome;
+        }
+    }
+}
+
 // The options of every command that reads.
 #[derive(clap::Args)]
 pub struct Reading {
@@ -179,6 +191,20 @@ pub struct Reading {
 }
 
 impl Reading {
+    /// Like [`Self::open`], for a `read` of files' bytes.
+    pub async fn whole<T>(
+        self,
+        config: &ClientConfig,
+        container: &ContainerAt,
+        read: impl AsyncFn(Reader) -> Result<T>,
+    ) -> Result<T> {
+        if self.cut.is_some() {
+            return read(self.open(config, container).await?).await;
+        }
+        let session = self.opening.open(config, self.when.of(container)?).await?;
+        read_whole(&session, async |session| read(session.view().await?).await).await
+    }
+
     pub async fn open(self, config: &ClientConfig, container: &ContainerAt) -> Result<Reader> {
         self.opening.view(&self.opening.open(config, self.when.of(container)?).await?, self.cut).await
     }

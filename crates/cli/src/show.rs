@@ -93,14 +93,14 @@ pub fn table<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Item = 
 
 /// Says that a token's data is arriving: at once, and then every ten seconds. A job's log gets it too.
 pub fn report_arrival(waited: Duration, missing: u64) {
+    report_missing("the token's data", waited, missing);
+}
+
+pub fn report_missing(what: &str, waited: Duration, missing: u64) {
     static NEXT: AtomicU64 = AtomicU64::new(0);
     if missing > 0 && waited.as_secs() >= NEXT.load(Relaxed) {
         NEXT.store(waited.as_secs() + 10, Relaxed);
-        _ = writeln!(
-            std::io::stderr(),
-            "plait: the token's data is arriving, with {} to go",
-            ByteSize(missing)
-        );
+        _ = writeln!(std::io::stderr(), "plait: {what} is arriving, with {} to go", ByteSize(missing));
     }
 }
 

@@ -22,15 +22,16 @@ impl Session {
         let (claim, mut places) = self.claim_places(&[(name.as_ref(), Purpose::Edit, Hold::Shared)]).await?;
         let opening = async {
             let Place { path, stat, .. } = places.pop().ok_or_else(unexpected)?;
+            let session = self.keeping_open();
             let (born, size) = match stat {
                 Some(found) => (found.lineage.born.ok_or_else(unexpected)?, found.size),
                 None => {
-                    let made = self.start(&path, Write::Append, Bytes::new()).await?;
+                    let made = session.start(&path, Write::Append, Bytes::new()).await?;
                     let born = made.key();
                     made.await.map(|()| (born, 0))?
                 }
             };
-            Ok(Appender { session: self.clone(), path, born, size })
+            Ok(Appender { session, path, born, size })
         };
         Claim::during(Some(claim), opening).await
     }

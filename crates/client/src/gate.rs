@@ -95,6 +95,17 @@ impl Gate {
         self.when_clear(draft, is_blocked, pass).await
     }
 
+    /// For records that change no file. Unless the gate is shut, `queue` runs now, and is told which paths no rename touches.
+    pub fn pass_now<T>(&self, queue: impl FnOnce(&dyn Fn(&Path) -> bool) -> T) -> Option<T> {
+        let held = self.held();
+        let is_clear = |path: &Path| {
+            let mut ends =
+                held.renames.iter().chain(&held.waiting).chain(held.queued.iter().map(|(ends, _)| ends));
+            !ends.any(|ends| touches(ends, path))
+        };
+        (!held.is_shut).then(|| queue(&is_clear))
+    }
+
     /// Its caller must have no claim that a rename with a turn may wait for.
     pub async fn take_turn(&self, ends: [Path; 2]) -> Turn<'_> {
         let is_blocked = |ends: &[Path; 2], held: &Held| {

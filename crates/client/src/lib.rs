@@ -19,6 +19,8 @@ mod admin;
 mod append;
 mod arrival;
 mod cache_watch;
+mod catch_up;
+mod closings;
 mod direct;
 mod early;
 mod emptying;
@@ -49,6 +51,7 @@ mod unsaved;
 mod uptime;
 mod walk;
 mod watch;
+mod whole;
 mod write;
 mod zones;
 
@@ -83,6 +86,7 @@ pub use search::{Matches, Sums};
 pub use session::{Options, Session};
 pub use walk::{Last, Place};
 pub use watch::Watch;
+pub use whole::Asked;
 pub use write::{Extent, Pending, Prepared, Upload, Write};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -98,6 +98,9 @@ impl Reader {
         if let Some(view) = view.filter(|_| self.view.is_none()) {
             *self = Self::pinned_early(&self.session, view, early);
         }
+        if let Some(check) = self.check_answer(&value) {
+            check.await?;
+        }
         Ok(value)
     }
 
@@ -401,6 +404,9 @@ impl Listing {
                 tokio::task::yield_now().await;
             }
             let page = pages.merge().map_err(|_| unexpected())?;
+            if self.detail == Detail::Layout {
+                self.reader.check_whole(page.items.iter().map(|file| &file.stat).collect()).await?;
+            }
             (self.page, self.after, self.ahead) = (page.items.into(), page.until.map(Some), ahead);
         }
         Ok(())

@@ -53,12 +53,17 @@ pub(crate) struct Manner {
     pub timeout: Duration,
     pub series: Option<Series>,
     pub is_awaited: bool,
+    pub is_unfinished: bool,
+    pub writer: Option<Arc<crate::closings::Writer>>,
+    pub asked: Option<crate::Asked>,
 }
 
 pub(crate) struct Inner {
     pub port: Arc<Port>,
     pub gate: crate::gate::Gate,
     pub trees: crate::locks::Trees,
+    pub closings: crate::closings::Closings,
+    pub catch_ups: crate::catch_up::Turns,
     pub container: Container,
     /// Unless the caller supplies its messages.
     pub config: OnceLock<ClientConfig>,
@@ -147,11 +152,20 @@ impl Session {
                 port: port.clone(),
                 gate: Default::default(),
                 trees: Default::default(),
+                closings: Default::default(),
+                catch_ups: Default::default(),
                 container,
                 config: OnceLock::new(),
                 snapshot: OnceLock::new(),
             }),
-            Manner { timeout: options.timeout, series: None, is_awaited: false },
+            Manner {
+                timeout: options.timeout,
+                series: None,
+                is_awaited: false,
+                is_unfinished: false,
+                writer: None,
+                asked: None,
+            },
         );
         Ok((port, async move { port::outcome(opening.await).map(|_| session) }))
     }
@@ -202,7 +216,7 @@ impl Session {
     /// The same session, for writes that are started in order without waiting for each. Once one of them is
     /// refused, so are all later ones through this handle and its clones. What is stored is then a prefix.
     pub fn in_order(&self) -> Self {
-        Self(self.0.clone(), Manner { series: Some(Series::default()), ..self.1 })
+        Self(self.0.clone(), Manner { series: Some(Series::default()), ..self.1.clone() })
     }
 
     /// The same session, for writes that a program waits for. A busy node does not hold them back to gather others.
@@ -267,6 +281,7 @@ impl Session {
 
     /// Waits until the acknowledged log has all writes so far, and depends on all that the session has seen.
     pub(crate) async fn name_past(&self, timeout: Duration) -> Result<()> {
+        self.send_closings();
         if self.port().inspect(Machine::has_unnamed_reads) {
             // An empty operation takes over the dependencies of a write before it that is refused.
             self.0.gate.pass(Draft::default(), |empty| self.queue_now([empty], timeout)).await.await?;
@@ -354,6 +369,7 @@ impl Session {
 
     /// Waits until all writes so far are in the view of every session that opens later at this site.
     pub async fn publish(&self) -> Result<()> {
+        self.send_closings();
         self.sync().await?;
         self.publish_acknowledged().await
     }

@@ -362,6 +362,7 @@ impl Session {
                 room.await;
             }
         }
+        self.queue_closings(&draft.edits);
         Ok(self.0.gate.pass(draft, |draft| self.stamp([draft], self.1.timeout)).await)
     }
 
@@ -386,9 +387,11 @@ impl Session {
 
     fn stamp(&self, drafts: impl IntoIterator<Item = Draft>, timeout: std::time::Duration) -> Pending {
         let (waiter, awaited) = oneshot::channel();
-        let drafts = drafts.into_iter().map(|draft| Draft {
+        let note = |draft: &Draft| self.1.writer.iter().for_each(|writer| writer.note(&draft.edits));
+        let drafts = drafts.into_iter().inspect(note).map(|draft| Draft {
             series: self.1.series.clone(),
             is_awaited: self.1.is_awaited,
+            is_unfinished: self.1.is_unfinished,
             ..draft
         });
         let key = self.port().step(|machine, now| {

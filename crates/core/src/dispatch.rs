@@ -228,6 +228,7 @@ impl Node {
             Message::ReadBarrier(_)
             | Message::Unpublished(_)
             | Message::Locks(_)
+            | Message::CatchUp(_)
             | Message::Answered { .. }
             | Message::Fetched { .. }
             | Message::Flushed(_)

@@ -9,6 +9,7 @@ use plait_model::incarnation::{self, Incarnation, Write};
 use plait_model::origin::{Identity, rename_tag};
 use plait_model::query::{Lineage, Stat};
 use plait_model::ties::{History, Relisting, Ties};
+use plait_model::unfinished::{OpenWriters, is_closing};
 use plait_model::{Block, Change, Kind, Meta, Moved, OrderKey, Path, Piece, Ranges, SessionId, Time, limits};
 
 use crate::record::Record;
@@ -194,6 +195,7 @@ pub struct Inode {
     /// A hash of their keys. A rename and a late append can change the bytes and nothing else here.
     digest: u64,
     digests: Option<Box<str>>,
+    open_writers: OpenWriters,
 }
 
 impl Inode {
@@ -220,6 +222,7 @@ impl Inode {
             writes: 0,
             digest: 0,
             digests: None,
+            open_writers: OpenWriters::default(),
         }
     }
 
@@ -244,6 +247,7 @@ impl Inode {
             dated,
             ties,
             digests: self.digests,
+            open_at: self.open_writers.sites(),
             writers: Default::default(),
         }
     }
@@ -296,6 +300,12 @@ pub struct State {
 impl State {
     /// Applies the next operation, and takes its metadata.
     pub fn apply(&mut self, record: &mut Record) -> Option<Edit> {
+        if is_closing(&record.change) {
+            self.inode.iter_mut().for_each(|inode| inode.open_writers.note_closing(record.key.session));
+            return None;
+        }
+        let open_at =
+            record.positions().next().filter(|_| record.is_unfinished).map(|it| it.lane.author().site);
         if let Some(relisting) = Relisting::of(&record.change) {
             if let Some(inode) = self.inode.as_mut().filter(|inode| inode.kind != Kind::Directory) {
                 inode.ties.relist(relisting);
@@ -356,6 +366,7 @@ impl State {
             inode.digests = plait_model::digests::take(&mut inode.meta).or(inode.digests.take());
         }
         if let (Some(inode), Some(edit)) = (&mut self.inode, &edit) {
+            open_at.into_iter().for_each(|site| inode.open_writers.note_write(key.session, site));
             (inode.size, inode.mtime) = (edit.size, mtime);
             inode.last = key;
             let Incarnation { rewritten, readmitted, .. } = self.shape.file;

@@ -82,6 +82,8 @@ pub struct Record {
     pub to_file: Option<OrderKey>,
     /// See [`stored`].
     pub is_kept_if_void: bool,
+    /// See [`plait_model::unfinished`].
+    pub is_unfinished: bool,
     /// The hash of its pieces, if it is a put that expects a [vacant] path.
     pub vacant: Option<u64>,
     /// Which bytes of a write at an offset count, if not all do.
@@ -154,6 +156,7 @@ impl Record {
             change,
             to_file,
             is_kept_if_void: is_marked,
+            is_unfinished: stored::is_unfinished(&value[1..]),
             vacant,
             byte_mask,
             seen,

@@ -82,6 +82,7 @@ impl<'a, 'b> Walk<'a, 'b> {
             if let Some((key, position)) =
                 parsed.filter(|&(key, at)| self.sight.has(at) && self.last != Some(key))
                 && let Ok(change) = stored::decode(stored)
+                && !plait_model::unfinished::is_closing(&change)
             {
                 let (role, effect) = (Role::of(&change, key), Effect::of(&change));
                 let (bytes, action) = (Piece::total_size(change.pieces()), action_of(change));

@@ -44,6 +44,7 @@ pub mod terms;
 pub mod text;
 pub mod ties;
 pub mod topology;
+pub mod unfinished;
 pub mod usage;
 mod verb;
 pub mod wan;

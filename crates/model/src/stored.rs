@@ -14,6 +14,9 @@ const MARK: u8 = 0x7f;
 const OUTLOOK: u8 = 0x7d;
 const ROUNDED_LAGS: u8 = 0x7e;
 
+/// Follows the outlook, if the change was made through a file that is still [open](crate::unfinished).
+const UNFINISHED: u8 = 0x7c;
+
 /// Starts a change with its outlook.
 pub fn begin(outlook: &Outlook, out: &mut Vec<u8>) {
     codec::encode_into(&(OUTLOOK, codec::size(outlook), outlook), out);
@@ -27,6 +30,21 @@ fn split_outlook(stored: &[u8]) -> (&[u8], &[u8]) {
         _ => None,
     };
     split.unwrap_or((&[], stored))
+}
+
+/// Comes between the outlook and the change.
+pub fn mark_unfinished(out: &mut Vec<u8>) {
+    out.push(UNFINISHED);
+}
+
+pub fn is_unfinished(stored: &[u8]) -> bool {
+    split_outlook(stored).1.first() == Some(&UNFINISHED)
+}
+
+/// What follows the outlook and that mark.
+fn rest(stored: &[u8]) -> &[u8] {
+    let rest = split_outlook(stored).1;
+    rest.strip_prefix(&[UNFINISHED]).unwrap_or(rest)
 }
 
 pub fn outlook(stored: &[u8]) -> Option<Outlook> {
@@ -49,11 +67,11 @@ pub fn encode_into(change: &Change, out: &mut Vec<u8>) {
 
 /// The lags with the mark, which may be empty, and the encoded change.
 pub fn split(stored: &[u8]) -> (&[u8], &[u8]) {
-    stored.split_at(stored.len() - split_outlook(stored).1.len() + usize::from(is_marked(stored)))
+    stored.split_at(stored.len() - rest(stored).len() + usize::from(is_marked(stored)))
 }
 
 pub fn is_marked(stored: &[u8]) -> bool {
-    split_outlook(stored).1.first() == Some(&MARK)
+    rest(stored).first() == Some(&MARK)
 }
 
 pub fn decode(stored: &[u8]) -> Result<Change, Damaged> {

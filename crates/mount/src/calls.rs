@@ -1,5 +1,8 @@
 //! Runs the kernel's requests, so that none blocks a thread and none blocks a program for good.
 
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, Request};
@@ -13,6 +16,22 @@ use crate::errors::{Result, warn};
 /// How often a waiting call asks whether its caller is dying. No other signal ends it: the call may yet take
 /// effect, and a program repeats one that fails with `EINTR`.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
+
+thread_local! {
+    /// The call that was just polled is in [`untimed`].
+    static IS_UNTIMED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For a wait with limits of its own. The call's time-out starts again after it.
+pub async fn untimed<F: Future>(wait: F) -> F::Output {
+    let mut wait = pin!(wait);
+    poll_fn(|context| {
+        let polled = wait.as_mut().poll(context);
+        IS_UNTIMED.set(IS_UNTIMED.get() || polled.is_pending());
+        polled
+    })
+    .await
+}
 
 pub struct Calls {
     pub runtime: Handle,
@@ -45,9 +64,15 @@ impl Calls {
         }
         let (thread, timeout, session) = (request.pid(), self.timeout, self.session.clone());
         self.runtime.spawn(async move {
-            let began = Instant::now();
+            let mut began = Instant::now();
             let result = loop {
-                if let Ok(result) = tokio::time::timeout(STUCK_AFTER, &mut work).await {
+                let step = poll_fn(|context| {
+                    IS_UNTIMED.set(false);
+                    let polled = work.as_mut().poll(context);
+                    began = if IS_UNTIMED.get() { Instant::now() } else { began };
+                    polled
+                });
+                if let Ok(result) = tokio::time::timeout(STUCK_AFTER, step).await {
                     break result;
                 } else if caller::is_dying(thread).await {
                     break Err(Errno::EINTR);

@@ -22,11 +22,14 @@ pub struct Streams {
     /// Taken when they are opened.
     unopened: Mutex<Option<(ClientConfig, String, Options)>>,
     sessions: OnceLock<Vec<Session>>,
+    /// The mount's.
+    pub timeout: std::time::Duration,
 }
 
 impl Streams {
     pub fn new(config: ClientConfig, container: String, options: Options) -> Self {
-        Self { unopened: Mutex::new(Some((config, container, options))), sessions: OnceLock::new() }
+        let timeout = options.timeout;
+        Self { unopened: Mutex::new(Some((config, container, options))), sessions: OnceLock::new(), timeout }
     }
 
     /// The session for chunk `number`; `None` for the mount's own. The first call starts opening them.

@@ -396,6 +396,10 @@ impl Connection {
         block(py, async { session.wait_for(&token.parse()?, duration(timeout)).await })
     }
 
+    fn catch_up(&self, py: Python<'_>, site: Option<&str>, timeout: f64) -> PyResult<()> {
+        block(py, self.0.get(py)?.catch_up(site, duration(timeout)))
+    }
+
     fn latest(&self, py: Python<'_>) -> PyResult<Reader> {
         Ok(Reader::new(self.0.get(py)?.latest()))
     }

@@ -18,6 +18,7 @@ mod sent;
 mod streams;
 mod unsaved;
 mod version;
+mod whole;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -81,6 +82,8 @@ mod _native {
     use super::unsaved::{Watched, collection, note_collection, owe, report_debts, settle};
     #[pymodule_export]
     use super::version::Version;
+    #[pymodule_export]
+    use super::whole::Asked;
     #[pymodule_export]
     use super::{check_local_links, check_path, refuse_url, replaceable_file};
 

@@ -13,6 +13,7 @@ use crate::errors::Raise;
 use crate::items::{Items, Source};
 use crate::records::{self, Record};
 use crate::version::{self, Version};
+use crate::whole::Asked;
 
 type SmallFile<'py> = (Record<'py>, Option<Bound<'py, PyBytes>>);
 
@@ -52,6 +53,12 @@ impl Reader {
         self.0.is_ours()
     }
 
+    /// The same view, for one attempt at a call that reads whole files.
+    fn asking(&self, py: Python<'_>, asked: &Asked) -> PyResult<Self> {
+        let reader = self.0.get(py)?;
+        Ok(Self::new(reader.through(reader.session().asking(&asked.0))))
+    }
+
     /// Empty unless the view is fixed and ordinary.
     fn cut(&self, py: Python<'_>) -> PyResult<String> {
         let reader = self.0.get(py)?;
@@ -65,7 +72,11 @@ impl Reader {
         offset: u64,
         length: Option<u64>,
     ) -> PyResult<Bound<'py, PyBytes>> {
-        let content = block(py, self.0.get(py)?.fetch_many([path], offset, length))?.remove(0);
+        let content = block(
+            py,
+            self.0.get(py)?.whole(|view| async move { view.fetch_many([path], offset, length).await }),
+        )?
+        .remove(0);
         copy_of(py, &content.map_err(|error| error.raise(py))?.data)
     }
 
@@ -76,7 +87,11 @@ impl Reader {
         offset: u64,
         length: Option<u64>,
     ) -> PyResult<Vec<Option<Bound<'py, PyBytes>>>> {
-        let contents = block(py, self.0.get(py)?.fetch_many(slices(&paths), offset, length))?;
+        let paths = &slices(&paths);
+        let contents = block(
+            py,
+            self.0.get(py)?.whole(|view| async move { view.fetch_many(paths.clone(), offset, length).await }),
+        )?;
         copies_of(py, contents.into_iter().map(|content| Ok(content?.data)))
     }
 
@@ -133,7 +148,7 @@ impl Reader {
             match view.find(path, Last::Follow).await? {
                 stat if stat.is_dir() => Err(Error::IsDirectory(stat.path)),
                 stat if stat.size <= small => view.get(&stat.path).await.map(|data| (stat, Some(data))),
-                stat => Ok((stat, None)),
+                stat => view.check_whole(vec![&stat]).await.map(|()| (stat, None)),
             }
         })?;
         let source = match whole {
@@ -209,24 +224,26 @@ impl Reader {
     }
 
     fn chunks(&self, py: Python<'_>, path: &[u8], offset: u64, length: Option<u64>) -> PyResult<Items> {
-        block(py, self.0.get(py)?.open(path, offset, length))
+        block(py, self.0.get(py)?.whole(|view| async move { view.open(path, offset, length).await }))
             .map(|download| Items::new(Source::Chunks(Ok(download))))
     }
 
     /// Gives a warning for the caller, if there is one.
     fn download_tree(&self, py: Python<'_>, path: &[u8], local: PathBuf) -> PyResult<Option<String>> {
         let (reader, progress) = (self.0.get(py)?, Progress::default());
-        block(py, async {
+        let (local, progress) = (&local, &progress);
+        let download = |reader: plait_client::Reader| async move {
             let view = reader.fixed().await?;
             plait_transfer::download(
                 &view,
                 view.find_source(path).await?,
-                &local,
+                local,
                 Default::default(),
-                &progress,
+                progress,
             )
             .await
-        })?;
+        };
+        block(py, reader.whole(download))?;
         Ok(progress.warning())
     }
 }

@@ -66,7 +66,10 @@ pub fn list_tree(
     let view = view.clone();
     Ok(stream::iter([Ok(vec![top])]).chain(pages).and_then(move |mut page| {
         let view = view.clone();
-        async move { Ok(view.add_entry_times(&mut page).await.map(|()| page)?) }
+        async move {
+            view.check_whole(page.iter().collect()).await?;
+            Ok(view.add_entry_times(&mut page).await.map(|()| page)?)
+        }
     }))
 }
 

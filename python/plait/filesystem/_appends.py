@@ -20,7 +20,7 @@ class AppendFile(ReadsToo):
     _held: _native.Output | None = None
     """The bytes that are not sent yet. If it is let go of, it keeps them for `plait lost`."""
     _held_size = 0
-    _was_dropped = _is_unsettled = _is_sending = False
+    _was_dropped = _is_unsettled = _is_sending = _is_closing = False
     _is_in_doubt = False
     """An append has ended with an error after which it may or may not take effect."""
     _debt: int | None = None
@@ -140,6 +140,9 @@ class AppendFile(ReadsToo):
                     return
                 self._check_sure()
                 self._send()
+                if self._is_closing:
+                    # The end of the appender tells other sites that the file is whole.
+                    self._append = _refuse
                 if force or self._is_unsettled:
                     self.fs._settle(self._session)
                     self._is_unsettled = False
@@ -151,8 +154,10 @@ class AppendFile(ReadsToo):
     def close(self) -> None:
         with self._lock():
             try:
+                self._is_closing = True
                 super().close()
             finally:
+                self._append = _refuse
                 held, self._held = self._held, None
                 if held:
                     warn = "an append failed" + ", and may or may not show" * self._is_in_doubt
@@ -170,3 +175,7 @@ class AppendFile(ReadsToo):
 def _take(buffer: _native.Output) -> bytes:
     buffer.seek(0)
     return buffer.read(_ALL)
+
+
+def _refuse(_: bytes) -> None:
+    raise ValueError("I/O operation on closed file.")

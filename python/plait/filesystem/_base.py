@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, Self
 from fsspec import AbstractFileSystem
 from fsspec.utils import stringify_path
 
+from .. import _native
 from .._reading import View
 from .._session import Session
 from ..errors import Error, UnavailableError
@@ -53,6 +54,10 @@ class _Call:
     unsettled: SharedSession | None = None
     views: dict[str, View] | None = None
     """Those that all its reads use, if it reads one cut."""
+    asked: _native.Asked | None = None
+    """What it has asked other sites, if it reads whole files."""
+    were_dirs: dict[str, bool] = field(default_factory=dict)
+    """Whether the target of such a copy was a directory before its first attempt."""
 
 
 class Base(AbstractFileSystem):
@@ -146,12 +151,15 @@ class Base(AbstractFileSystem):
         if not (call := self._call) or call.views is None:
             return None
         if container not in call.views:
-            call.views[container] = self._fresh(container).view()
+            call.views[container] = self._new_view(container)
         return call.views[container]
 
     def _view(self, container: str) -> contextlib.AbstractContextManager[View]:
         shared = self._shared_view(container)
-        return contextlib.nullcontext(shared) if shared else self._fresh(container).view()
+        return contextlib.nullcontext(shared) if shared else self._new_view(container)
+
+    def _new_view(self, container: str) -> View:
+        return self._fresh(container).view()._asking(self._call.asked if self._call else None)
 
     def _split(self, name: str) -> tuple[str, str]:
         name = self._strip_protocol(name)

@@ -13,6 +13,7 @@ from .._records import Stat
 from ..errors import ExpiredError, IsDirectoryError
 from ._base import Base
 from ._listings import MISSING, describe
+from ._whole import until_whole
 
 SMALL = 256 << 10
 """A file up to this long is fetched when it is opened."""
@@ -38,18 +39,26 @@ def _take(fs: Base, name: str, pin: Pin | None) -> tuple[Stat, Pin, bytes | _nat
     """The present version of a file, or the pinned one."""
     if pin and pin.carried:
         return pin.carried[0], pin._replace(carried=None), pin.carried[1]
+    if pin:
+        return _take_anew(fs, name, pin, None)
+    return until_whole(lambda asked: _take_anew(fs, name, None, asked))
+
+
+def _take_anew(
+    fs: Base, name: str, pin: Pin | None, asked: _native.Asked | None
+) -> tuple[Stat, Pin, bytes | _native.Version]:
     if not pin and not fs._call:
         container, path = fs._split(name)
         with (
             contextlib.suppress(ExpiredError),
             fs._sessions.on(container)._refreshed_view(fs._timeout) as view,
         ):
-            return _take_at(view, path)
+            return _take_at(view._asking(asked), path)
     session, path = fs._locate(name)
 
     def at(cut: str | None) -> tuple[Stat, Pin, bytes | _native.Version]:
         with session.view(cut, fs._timeout) as view:
-            return _take_at(view, pin.path if pin else path)
+            return _take_at(view._asking(asked), pin.path if pin else path)
 
     try:
         return at(pin.cut if pin else None)

@@ -13,6 +13,7 @@ from ._base import Pair
 from ._listings import MISSING, check_depth
 from ._patterns import ends_in_slash, is_one, named, pair_up
 from ._sessions import SharedSession, above_all
+from ._whole import reads_whole_files
 from ._writes import Writes
 
 Places: TypeAlias = dict[tuple[SharedSession, str], Place]
@@ -28,6 +29,7 @@ class Move(NamedTuple):
 
 
 class Moves(Writes):
+    @reads_whole_files
     def copy(
         self,
         path1: Any,
@@ -87,6 +89,7 @@ class Moves(Writes):
             self._settle(session)
         return is_done
 
+    @reads_whole_files
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
         (source, src), (target, dst) = self._locate(self._after_failed_writes(path1)), self._locate(path2)
         with self._view(self._split(path1)[0]) as view:
@@ -120,13 +123,18 @@ class Moves(Writes):
                 if source is target:
                     source.rename(old, new)
                 else:
-                    with source.view() as view:
-                        target._copy_from(view, old, new)
-                        fs._settle_now(target)
-                        # No site may show the removal, or outlive this one with it, without the copy.
-                        source._link.connection().rely_on(target._link.connection())
-                        source._link.connection().remove_seen(view._reader(), _args.path(old))
+                    fs._move_between(Move(source, old, target, new))
                 fs._settle(source)
+
+    @reads_whole_files
+    def _move_between(self, move: Move) -> None:
+        source, old, target, new = move
+        with source.view()._asking(self._call.asked if self._call else None) as view:
+            target._copy_from(view, old, new)
+            self._settle_now(target)
+            # No site may show the removal, or outlive this one with it, without the copy.
+            source._link.connection().rely_on(target._link.connection())
+            source._link.connection().remove_seen(view._reader(), _args.path(old))
 
     def _ends(self, sources: Any, target: Any) -> Iterator[tuple[str, str, bool]]:
         """Each source with its new name, and whether it may replace a file there."""

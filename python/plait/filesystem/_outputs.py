@@ -11,6 +11,7 @@ from .._records import decode
 from .._streams import OutputFile
 from ..errors import StaleError
 from ._base import Base
+from ._whole import until_whole
 
 
 class ReadsToo(AbstractBufferedFile):
@@ -78,7 +79,10 @@ class WriteFile(OutputFile, ReadsToo):
         return None
 
     def _copy_old(self) -> _native.Output:
-        with self.session.view() as view, contextlib.ExitStack() as on_failure:
+        return until_whole(self._try_to_copy_old)
+
+    def _try_to_copy_old(self, asked: _native.Asked) -> _native.Output:
+        with self.session.view()._asking(asked) as view, contextlib.ExitStack() as on_failure:
             upload = self.session._link.connection().update(view._reader(), _args.path(self.place))
             output = _native.Output(upload, "+" in self.mode, self.blocksize)
             on_failure.callback(output.discard)

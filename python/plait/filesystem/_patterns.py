@@ -81,7 +81,11 @@ def pair_up(
         if _is_pattern(source_fs, source_fs._strip_protocol(source)):
             into = len(paths) == 1
         elif is_one(target) and not stringify_path(source).endswith("/"):
-            into = ends_in_slash(target) or target_fs.isdir(target)
+            # A copy that starts over may have made that directory itself.
+            were_dirs = call.were_dirs if (call := getattr(source_fs, "_call", None)) and call.asked else {}
+            into = ends_in_slash(target) or were_dirs.setdefault(
+                stringify_path(target), target_fs.isdir(target)
+            )
     return paths, other_paths(paths, target_fs._strip_protocol(target), into, flatten=not is_one(source))
 
 

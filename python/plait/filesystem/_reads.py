@@ -20,6 +20,7 @@ from ._files import SMALL, ReadFile
 from ._listings import MISSING, Listings
 from ._local import local_copy
 from ._patterns import expand, is_one, literally, pair_up
+from ._whole import reads_whole_files
 
 Bound: TypeAlias = int | None
 
@@ -50,6 +51,7 @@ class Reads(Listings):
         with ReadFile(self, path, view=view) as file:
             return bytes(file._fetch_range(*slice(start, end).indices(file.size)[:2]))
 
+    @reads_whole_files
     def cat_ranges(
         self,
         paths: list[str],
@@ -86,6 +88,7 @@ class Reads(Listings):
                         found[number] = error
         return [found[number] for number in range(len(wanted))]
 
+    @reads_whole_files
     def cat(
         self,
         path: str | list[str],
@@ -120,6 +123,7 @@ class Reads(Listings):
                 found[name] = content
         return found
 
+    @reads_whole_files
     def get(
         self,
         rpath: Any,
@@ -140,6 +144,8 @@ class Reads(Listings):
                 for folder in {above for parent in parents for above in (parent, *parent.parents)}:
                     if folder.is_relative_to(top):
                         _native.check_local_links(str(folder))
+            if not all(map(is_one, targets)):
+                fs.cat_ranges(names, 0, 0)  # What is written to a file object cannot start over.
             if options or not all(map(is_one, targets)):
                 AbstractFileSystem.get(fs, names, targets, callback=callback, **options)
                 return
@@ -151,6 +157,7 @@ class Reads(Listings):
                         with callback.branched(pair.name, pair.other) as child:
                             _download(view, pair.path, file, pair.other, child)
 
+    @reads_whole_files
     def get_file(
         self,
         rpath: str,

@@ -105,7 +105,16 @@ impl Command {
             "--flush and --token apply to a remote destination"
         );
         let session = self.writing.opening.open(config, &from.container).await?;
-        let (view, top) = self.source(&session, from).await?;
+        self.whole(&session, async |session| self.download_from(session, from, to).await).await
+    }
+
+    /// A copy from the present starts over if more of a file arrives.
+    async fn whole(&self, source: &Session, copy: impl AsyncFn(&Session) -> Result<()>) -> Result<()> {
+        if self.cut.is_some() { copy(source).await } else { remote::read_whole(source, copy).await }
+    }
+
+    async fn download_from(&self, session: &Session, from: &Remote, to: &std::path::Path) -> Result<()> {
+        let (view, top) = self.source(session, from).await?;
         let has_slash = to.as_os_str().as_bytes().ends_with(b"/");
         let into = !top.is_dir() && (has_slash || plait_transfer::is_directory(to));
         if into {
@@ -128,7 +137,17 @@ impl Command {
             true => session.clone(),
             false => self.writing.opening.open(config, &from.container).await?,
         };
-        let (view, top) = self.source(&source, from).await?;
+        self.whole(&source, async |source| self.copy_from((source, from), session, to).await).await
+    }
+
+    async fn copy_from(
+        &self,
+        (source, from): (&Session, &Remote),
+        session: &Session,
+        to: &Remote,
+    ) -> Result<()> {
+        let within = from.container == to.container;
+        let (view, top) = self.source(source, from).await?;
         let to = target(session, to, (!top.is_dir()).then(|| remote::file_name(&from.path))).await?;
         let is_live = within && self.cut.is_none();
         let mirrors = self.delete && source.container() == session.container();
@@ -145,7 +164,7 @@ impl Command {
         );
         // Within a container a copy shares the stored bytes, unless it merges or reads an old cut.
         if is_live && !top.path.is_root() && !to.is_root() {
-            match session.cp(&top.path, &to).await {
+            match source.cp(&top.path, &to).await {
                 Err(Error::NotEmpty(_)) => {}
                 outcome => return Ok(outcome?),
             }

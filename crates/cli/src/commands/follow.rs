@@ -73,11 +73,15 @@ impl Command {
         match self {
             Self::Tail { remote, follow: false, lines, opening, .. } => {
                 let path = remote.file()?;
-                let view = opening.open(config, &remote.container).await?.view().await?;
-                let file = find(&view, &remote, Last::Follow).await?;
-                ensure!(!file.is_dir(), Error::IsDirectory(path.clone()));
-                let start = start_of_last_lines(&view, &file, lines).await?;
-                print(view.download(&file.path, start, None).await?).await?;
+                let end = async |session: &Session| {
+                    let view = session.view().await?;
+                    let file = find(&view, &remote, Last::Follow).await?;
+                    ensure!(!file.is_dir(), Error::IsDirectory(path.clone()));
+                    let start = start_of_last_lines(&view, &file, lines).await?;
+                    Ok(view.download(&file.path, start, None).await?)
+                };
+                print(remote::read_whole(&opening.open(config, &remote.container).await?, end).await?)
+                    .await?;
             }
             Self::Tail { remote, idle, opening, .. } => {
                 let path = remote.file()?;

@@ -2,6 +2,7 @@
 
 mod admin;
 mod bench;
+mod catch_up;
 mod check;
 mod copy;
 mod credential;
@@ -33,6 +34,8 @@ pub enum Command {
     Cp(copy::Command),
     #[command(flatten)]
     Flush(flush::Command),
+    /// Wait until this site shows all that the other sites have acknowledged in a container
+    CatchUp(catch_up::Command),
     #[command(flatten)]
     Read(read::Command),
     #[command(flatten)]
@@ -81,6 +84,7 @@ impl Command {
             Self::Write(command) => block_on(command.run(&context.client_config()?))?,
             Self::Cp(command) => block_on(command.run(&context.client_config()?))?,
             Self::Flush(command) => block_on(command.run(&context.client_config()?))?,
+            Self::CatchUp(command) => block_on(command.run(&context.client_config()?))?,
             Self::Read(command) => block_on(command.run(&context.client_config()?))?,
             Self::Search(command) => block_on(command.run(&context.client_config()?))?,
             Self::Follow(command) => block_on(command.run(&context.client_config()?))?,

@@ -67,9 +67,11 @@ impl Command {
     pub async fn run(self, config: &ClientConfig) -> Result<()> {
         match self {
             Self::Cat { remote, offset, length, reading } => {
-                let (path, view) = (remote.file()?, reading.open(config, &remote.container).await?);
-                let file = view.open(path, offset, length).await;
-                print(or_no_container(&view, &remote, file).await?).await
+                let path = remote.file()?;
+                let open = async |view: Reader| {
+                    or_no_container(&view, &remote, view.open(path, offset, length).await).await
+                };
+                print(reading.whole(config, &remote.container, open).await?).await
             }
             Self::Ls { remote: None, format, reading, .. } => {
                 let all = reading.open(config, &ANY_CONTAINER.parse()?).await?.session().containers().await?;

@@ -95,7 +95,9 @@ impl Command {
                     let mut log = Log { session, name, attrs };
                     match atomic || file.metadata().await?.is_file() {
                         true => log.append(source.stage(session, file).await?).await,
-                        false => append_as_it_arrives(log, file).await,
+                        false => {
+                            append_as_it_arrives(Log { session: &session.keeping_open(), ..log }, file).await
+                        }
                     }
                 };
                 source.writing.run_with_claims(config, &source.remote.container, append).await

@@ -38,6 +38,7 @@ pub fn of_call(call: &Call) -> Need {
         Call::Usage
         | Call::Elsewhere
         | Call::Returned(_)
+        | Call::CatchUp(_)
         | Call::Lock(LockCall::Check(_) | LockCall::Test(..) | LockCall::Look(..) | LockCall::Pause(_)) => {
             Need::Read
         }

@@ -1,6 +1,7 @@
 //! A node as the home of sessions: it writes their logs, and answers their reads at published cuts.
 
 mod admin;
+mod catch_up;
 pub mod challenges;
 mod clock;
 mod gathering;
@@ -26,6 +27,7 @@ use self::admin::cutter_calls::CutterCalls;
 use self::admin::inventories::{self, Inventories};
 use self::admin::proxies::Proxies;
 use self::admin::survey::Surveyor;
+use self::catch_up::CatchUps;
 pub use self::clock::tell_time;
 use self::gathering::Gatherings;
 use self::lost_sessions::LostSessions;
@@ -69,6 +71,7 @@ pub struct Home {
     cutter_calls: CutterCalls,
     gatherings: Gatherings,
     present: Present,
+    catch_ups: CatchUps,
     pub doubts: Doubts,
     inventories: Inventories,
     pub surveyor: Surveyor,
@@ -93,6 +96,7 @@ impl Home {
             cutter_calls,
             gatherings: Gatherings::default(),
             present: Present::default(),
+            catch_ups: CatchUps::default(),
             doubts: Doubts::new(cx),
             inventories: Inventories::default(),
             surveyor: Surveyor::default(),
@@ -114,6 +118,7 @@ impl Home {
             || self.cutter_calls.is_congested(conn)
             || self.gatherings.is_congested(conn)
             || self.present.is_congested(conn)
+            || self.catch_ups.is_congested(conn)
             || self.locks.is_congested(conn)
             || self.lost_sessions.detains(conn)
     }
@@ -156,6 +161,7 @@ impl Home {
         self.gatherings.cancel(callers.clone());
         self.present.cancel(callers.clone());
         self.proxies.cancel(callers.clone());
+        self.catch_ups.cancel(callers.clone());
         self.inventories.cancel(callers.clone());
         self.cutter_calls.cancel(callers);
     }
@@ -237,6 +243,7 @@ impl Home {
         let early = if let Call::ReadEarly { early, .. } = &call { Some(early.clone()) } else { None };
         match call {
             Call::Read { at, read } | Call::ReadEarly { at, read, .. } => {
+                self.catch_ups.caches.note_read(cx, caller.0, container, &read);
                 if let (At::Published(deps), Read::Nothing) = (&at, &read) {
                     deps.positions.iter().chain(&basis.own).for_each(|it| cx.hasten(it.lane, it.end));
                 }
@@ -279,6 +286,7 @@ impl Home {
             }
             Call::VouchFor(site, _) => self.proxies.begin(cx, caller, site),
             Call::Inventory { site, survey } => self.inventories.begin(cx, caller, site, survey),
+            Call::CatchUp(call) => self.catch_ups.begin(cx, caller, container, basis, *call),
             Call::Status => self.cutter_calls.status(cx, voter, caller, cx.me().site),
             Call::StatusOf(site) => self.cutter_calls.status(cx, voter, caller, site),
             Call::Topology => self.cutter_calls.topology(cx, voter, caller),
@@ -325,6 +333,7 @@ impl Home {
                 self.doubts.receive(cx, from, &answer);
                 self.writes.receive(cx, from, &answer);
                 self.proxies.receive(cx, from, &answer);
+                self.catch_ups.answers.receive(cx, from, &answer);
                 self.inventories.receive(from, &answer);
                 self.gatherings.receive(cx, from, &answer);
                 self.present.rounded_up(cx, from, &answer);
@@ -334,6 +343,7 @@ impl Home {
                 self.present.receive(cx, (&self.writes.unpublished, self.writes.lanes()), from, message)
             }
             Message::Locks(message) => self.locks.receive(cx, from, message),
+            Message::CatchUp(message) => self.catch_ups.receive(cx, from, *message),
             Message::Status(id, status) => self.cutter_calls.got_status(cx, id, &status),
             Message::Time { id, time } => self.openings.clock.heard(cx, from, id, time),
             _ => {}
@@ -353,6 +363,7 @@ impl Home {
                 Reading::new((caller::OWN, id), container, Basis::default(), None, at, read, cx.now());
             self.reads.begin(cx, voter, reading.into());
         }
+        self.catch_ups.advance(cx, voter, &mut self.reads);
         self.reads.advance(cx, voter, primaries);
         self.gatherings.advance(cx, voter);
         self.present.advance(cx, voter);
@@ -414,6 +425,7 @@ impl Home {
         voter.is_vouched |= is_vouched;
         self.doubts.tick(cx, voter);
         self.inventories.tick(cx);
+        self.catch_ups.tick(cx, voter);
         let joined = self.newcomers.arrived(cx);
         if !joined.is_empty() {
             self.welcomed().for_each(|conn| cx.reply(conn, Reply::Joined(joined.clone())));

@@ -386,6 +386,9 @@ impl Author {
             }
             let from = self.changes.len();
             outlook.iter().for_each(|it| stored::begin(it, &mut self.changes));
+            if op.is_unfinished {
+                stored::mark_unfinished(&mut self.changes);
+            }
             stored::encode_into(&edit.change, &mut self.changes);
             size += 32 + edit.path.as_bytes().len() + self.changes.len() - from;
             // Hints are counted too: those of a long path outweigh it.

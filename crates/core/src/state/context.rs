@@ -66,6 +66,8 @@ pub struct Io {
     pub wake: Now,
     /// One for each [`Purpose`].
     pub(super) own_reads: [OwnReads; 4],
+    /// The answers to its own reads that have no [`Purpose`].
+    pub(super) other_answers: Vec<(u64, Result<Response, Error>)>,
     rng: StdRng,
     last_id: u64,
 }
@@ -149,6 +151,7 @@ impl Context {
             loopback: VecDeque::new(),
             wake: clocks.now,
             own_reads: Default::default(),
+            other_answers: Vec::new(),
             // Replies to an earlier process's requests may still arrive, and must match nothing.
             last_id: rng.next_u64() >> 8,
             rng,
@@ -356,6 +359,9 @@ impl Context {
                 }
                 if let Some(reads) = self.io.own_reads.iter_mut().find(|reads| reads.awaits(id)) {
                     reads.answered = Some((id, result));
+                } else {
+                    self.io.other_answers.push((id, result));
+                    self.wake_now();
                 }
             }
             _ => {

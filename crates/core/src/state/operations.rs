@@ -41,6 +41,10 @@ impl Context {
         self.io.own_reads.each_mut().map(|reads| reads.asked.take()).into_iter().flatten()
     }
 
+    pub fn take_other_answers(&mut self) -> Vec<(CallId, Result<Response, Error>)> {
+        std::mem::take(&mut self.io.other_answers)
+    }
+
     pub fn take_own_answer(&mut self, purpose: Purpose) -> Option<(CallId, Result<Response, Error>)> {
         self.io.own_reads[purpose as usize].answered.take()
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use plait_model::gaps::{Gap, MOST_GAPS};
 use plait_model::page::Page;
 use plait_model::query::{Event, Share};
+use plait_model::unfinished::is_closing;
 use plait_model::{Position, path};
 use rustc_hash::FxHashMap;
 
@@ -210,7 +211,8 @@ fn has_changed(before: Reader, name: &[u8], version: &Version) -> Result<bool> {
         return Ok(false);
     }
     // A file's newest record is its last operation, so a new one settles it without a second fold.
-    if version.state.inode.is_some() && version.tail.last().is_some_and(|newest| !newest.is_in(since)) {
+    let newest = version.tail.iter().rfind(|record| !is_closing(&record.change));
+    if version.state.inode.is_some() && newest.is_some_and(|newest| !newest.is_in(since)) {
         return Ok(true);
     }
 

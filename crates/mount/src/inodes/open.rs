@@ -11,6 +11,8 @@ use crate::version::Version;
 pub struct Open {
     handles: u32,
     writers: u32,
+    /// Its bytes have been changed through a handle since it last had no writer.
+    pub is_unfinished: bool,
     /// Each handle that is only kept for a second try has a clone.
     pub keepers: Arc<()>,
     /// How often someone else has been seen to start it over.

@@ -166,6 +166,8 @@ impl Kernel {
                 volume.prefetch_files(ino.0);
             }
             let file = volume.open(ino.0, open_flags(flags), kept.is_some()).await?;
+            let reads = !open_flags(flags).intersects(OFlags::WRONLY | OFlags::TRUNC);
+            file.await_rest_to_open(reads).await?;
             file.tell_end().await;
             let cached = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
             Ok((if may_cache { cached } else { FopenFlags::FOPEN_DIRECT_IO }, files.add(file)))

@@ -27,6 +27,8 @@ pub struct Draft {
     pub staged_before: u64,
     /// See [`Op::is_awaited`].
     pub is_awaited: bool,
+    /// See [`Op::is_unfinished`].
+    pub is_unfinished: bool,
     pub series: Option<Series>,
     /// A name that the session has claimed, however loosely. The change is refused if that claim is lost.
     pub claimed: Option<plait_model::Path>,
@@ -36,6 +38,11 @@ impl Draft {
     /// See [`Op::awaited_put`].
     pub(super) fn own_put(&self) -> Option<plait_model::Time> {
         crate::own_put::awaited_by(&self.edits)
+    }
+
+    /// It changes no file, so no lock guards it.
+    fn only_closes(&self) -> bool {
+        self.edits.iter().all(|edit| plait_model::unfinished::is_closing(&edit.change))
     }
 
     pub(super) fn is_rename(&self) -> bool {
@@ -80,7 +87,7 @@ impl<W> Session<W> {
         let clock = later(self.clock.0, now.saturating_sub(self.clock.1));
         let time = self.past.stamp(clock, self.id);
         let lead = Some(time - clock).filter(|&lead| lead >= Outlook::LEAST_LEAD).unwrap_or(0);
-        let locks = match self.locks.guarding(drafts.peek(), time) {
+        let locks = match self.locks.guarding(drafts.peek().filter(|it| !it.only_closes()), time) {
             Ok(locks) => locks,
             Err(error) => {
                 series.iter().for_each(|series| series.refuse(&error));
@@ -130,6 +137,7 @@ impl<W> Session<W> {
                     locks: locks.clone(),
                     staged_before,
                     is_awaited,
+                    is_unfinished: draft.is_unfinished,
                 },
                 series.clone(),
             );

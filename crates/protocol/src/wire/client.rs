@@ -22,6 +22,7 @@ use plait_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::catch_up::{CatchUp, Lag};
 use super::locks::{Grant, LockCall, LockResult};
 use crate::Error;
 use crate::early::{Early, EarlyCut};
@@ -122,6 +123,8 @@ pub struct Op {
     pub staged_before: u64,
     /// A program waits for its acknowledgement, so its batch should not wait for other writes.
     pub is_awaited: bool,
+    /// Its edits are made through a file that stays [open](plait_model::unfinished).
+    pub is_unfinished: bool,
 }
 
 impl Op {
@@ -324,6 +327,7 @@ pub enum Call {
     VouchFor(SiteId, Policy),
     Status,
     Topology,
+    CatchUp(Box<CatchUp>),
     /// What the node knows each other site to have published.
     Elsewhere,
     /// Replaces the topology with its next version.
@@ -514,6 +518,7 @@ pub enum Value {
         /// The site's median clock.
         clock: Time,
     },
+    Lags(Vec<Lag>),
     Status(Box<Status>),
     Inventory(Box<Inventory>),
     Leftovers(Box<Leftovers>),

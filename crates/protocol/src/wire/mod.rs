@@ -3,6 +3,7 @@
 
 pub mod absences;
 pub mod access;
+pub mod catch_up;
 pub mod client;
 pub mod floor;
 pub mod lasting;

@@ -40,8 +40,11 @@ impl Source {
             "objects have no versions"
         );
         let (bucket, key) = (target.sibling(bucket).await?, Key::parse(key)?);
-        let view = bucket.reader.fresh().await?.fixed().await?;
-        Self::at(&bucket, key, view, headers).await
+        let (bucket, key) = (&bucket, &key);
+        let find = |reader: Reader| async move {
+            Self::at(bucket, key.clone(), reader.fixed().await?, headers).await
+        };
+        bucket.reader.fresh().await?.whole(find).await
     }
 
     async fn at(bucket: &Bucket<'_>, key: Key, view: Reader, headers: &HeaderMap) -> Result<Self> {

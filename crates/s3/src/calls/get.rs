@@ -73,7 +73,10 @@ impl Wanted<'_> {
 
     /// One read, unless it takes the object's attributes to tell where the bytes begin.
     async fn open(&self, bucket: &Bucket<'_>) -> Result<Option<(Object, Chunks)>> {
-        let reader = bucket.reader.fresh().await?;
+        bucket.reader.fresh().await?.whole(|reader| self.open_at(reader)).await
+    }
+
+    async fn open_at(&self, reader: plait_client::Reader) -> Result<Option<(Object, Chunks)>> {
         let Ok(key) = Key::parse(self.key) else { return Ok(None) };
         let is_plain = self.part.is_none() && !self.headers.contains_key(header::IF_RANGE);
         let (reader, offset, len) = match self.range {

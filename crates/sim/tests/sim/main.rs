@@ -20,6 +20,7 @@ mod locks;
 mod lost;
 mod metadata_only;
 mod names;
+mod no_tokens;
 mod old_disks;
 mod on_demand;
 mod operations;

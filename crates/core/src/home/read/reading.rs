@@ -217,6 +217,10 @@ impl Reading {
         if let Read::Changes { .. } = self.read { self.watched_shards(shards).count() as u32 } else { 1 }
     }
 
+    pub fn end_quiet_wait(&mut self) {
+        self.quiet_until = Now::ZERO;
+    }
+
     pub fn is_quiet_over(&self, now: Now) -> bool {
         self.quiet_at.is_some() && now >= self.quiet_until
     }

@@ -148,6 +148,15 @@ impl Reads {
         cx.wake_now();
     }
 
+    /// Has the connection's watches answer at the newest cut, even if nothing has changed.
+    pub fn end_quiet_waits(&mut self, cx: &mut Context, conn: ConnId) {
+        let running = self.running.values_mut().filter(|reading| reading.caller.0 == conn);
+        let subscribed = self.subscribed.range_mut(caller::all_on(conn)).map(|(_, reading)| reading);
+        subscribed.chain(running).for_each(|reading| reading.end_quiet_wait());
+        self.turn_due = true;
+        cx.wake_now();
+    }
+
     /// False if it has to wait for a cut.
     fn try_start(&mut self, cx: &mut Context, voter: &Voter, mut reading: Box<Reading>) -> bool {
         if let Some(error) = reading.expiry(cx) {

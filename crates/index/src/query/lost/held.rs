@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use plait_model::lost::{Form, Group};
 use plait_model::ranges::LaneRanges;
+use plait_model::unfinished::is_closing;
 use plait_model::{Cut, Position, SessionId};
 
 use super::Groups;
@@ -75,7 +76,8 @@ pub fn each_held(
                 && is_held(&now.sight.view.cut, position)
                 && !record::is_lost(now.sight.lost, position)
             {
-                held = Record::decode(key, position, value).map(|record| (record, position));
+                let record = Record::decode(key, position, value).filter(|it| !is_closing(&it.change));
+                held = record.map(|record| (record, position));
             }
         }
         cursor.advance()?;

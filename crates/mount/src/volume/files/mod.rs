@@ -10,6 +10,7 @@ mod pages;
 mod read;
 mod shifts;
 mod size;
+mod whole;
 mod write;
 
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -108,6 +109,7 @@ pub struct OpenFile {
     /// When the site last showed nothing beyond the kernel's end of the file.
     end_asked: Mutex<Option<Asked>>,
     bookmark: Mutex<Option<Bookmark>>,
+    elsewhere: whole::Elsewhere,
     pub rests: Rests,
 }
 
@@ -150,6 +152,7 @@ impl Drop for OpenFile {
             let is_named = inode.is_named();
             inode.open.version.take_if(|_| is_named);
         }
+        self.volume.note_closed(inodes, self.ino);
         inodes.forget(self.ino, 0);
     }
 }

@@ -61,6 +61,7 @@ impl Volume {
             ahead: Mutex::default(),
             end_asked: Mutex::default(),
             bookmark: Mutex::default(),
+            elsewhere: Default::default(),
             rests: Rests::default(),
         }
     }

@@ -96,7 +96,8 @@ impl Volume {
 
 impl OpenFile {
     pub async fn read(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
-        let (parts, from) = self.fetch(range, self.volume.version_now(self.ino), Delivery::Direct).await?;
+        let (parts, from) =
+            self.fetch(range.clone(), self.whole_version(range.start), Delivery::Direct).await?;
         if let Some((_, size)) = from {
             self.volume.tell_size(self.ino, size).await;
         }

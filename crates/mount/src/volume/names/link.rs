@@ -43,7 +43,8 @@ impl Volume {
                 }
                 (state.inodes.at(&from) == Some(ino)).then_some(()).ok_or(Error::NotFound(from.clone()))
             };
-            match self.session.link_checked(&from, to, is_own).await {
+            let session = self.session_for(self.has_unfinished(&from));
+            match session.link_checked(&from, to, is_own).await {
                 Err(Error::NotFound(_)) => self.state.lock().cache.doubt(&from),
                 copied => return copied.map(|key| (from, key)).map_err(errno),
             }
@@ -81,6 +82,7 @@ impl Volume {
         // As for a rename, and no write may come before the inode has both names.
         let linking = tokio::spawn(async move {
             let _alone = alone;
+            let was_unfinished = self.state.lock().inodes.get(ino)?.open.is_unfinished;
             let copied = self.copy(ino, &to).await;
             self.state.lock().cache.doubt_name(&to);
             let (from, key) = match copied {
@@ -107,6 +109,9 @@ impl Volume {
             } else {
                 // Someone else has made the new name another file already.
                 inodes.detach(&to, |_| Link::Stale);
+            }
+            if was_unfinished {
+                self.tell_closed(inodes, [to]);
             }
             let (ino, inode) = inodes.remember(&stat);
             inode.open.kernel_size = stat.size;

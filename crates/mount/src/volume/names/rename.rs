@@ -26,6 +26,8 @@ struct Ends {
     from: (u64, Path),
     to: (u64, Path),
     is_dir: bool,
+    /// It moves a file that is being written, so all that it moves arrives as unfinished.
+    is_unfinished: bool,
 }
 
 fn rename_errno(error: Error) -> Errno {
@@ -63,7 +65,9 @@ impl Volume {
         let (caller, _waiting) = oneshot::channel();
         let renaming = tokio::spawn(async move {
             let mut left_behind = self.state.lock().inodes.files_from(&from);
-            let renamed = self.commit_rename(&ends, &mut rename, links, &mut left_behind, caller).await;
+            let mut arrived = Vec::new();
+            let renamed =
+                self.commit_rename(&ends, &mut rename, links, (&mut left_behind, &mut arrived), caller).await;
             {
                 let (_pin, state) = (pin, &mut *self.state.lock());
                 if renamed.is_ok() {
@@ -79,6 +83,7 @@ impl Volume {
                         state.inodes.observe(ino, &path, None);
                     }
                     state.inodes.rename(&from, &to, key);
+                    self.tell_closed(&mut state.inodes, arrived);
                 }
             }
             let is_within = split(&from).0 == split(&to).0;
@@ -107,9 +112,11 @@ impl Volume {
             let reads_ahead =
                 self.names.is_close_to_open() && self.is_at_rest(&from.1) && self.is_at_rest(&to.1);
             let rules = RenameRules { is_dir, is_exclusive, is_patient: true, reads_ahead };
+            let is_unfinished = self.has_unfinished(&from.1);
+            let session = self.session_for(is_unfinished);
             tokio::select! {
-                rename = Rename::claim(&self.session, from.1.clone(), to.1.clone(), rules) => {
-                    return Ok((pin, Ends { from, to, is_dir }, rename.map_err(errno)?));
+                rename = Rename::claim(&session, from.1.clone(), to.1.clone(), rules) => {
+                    return Ok((pin, Ends { from, to, is_dir, is_unfinished }, rename.map_err(errno)?));
                 }
                 () = tokio::time::sleep(patience), if is_dir => {}
             }
@@ -154,7 +161,7 @@ impl Volume {
 
     /// Follows a rename's claim. Gives the directory that [`Self::prepare_rename`] needs.
     async fn check_ends(&self, ends: &Ends, is_news: bool) -> Result<Stat> {
-        let Ends { from: (source, from), to: (target, to), is_dir } = ends;
+        let Ends { from: (source, from), to: (target, to), is_dir, .. } = ends;
         match is_dir {
             true => self.state.lock().cache.clear(self.writes.progress().acknowledged),
             false => self.catch_up_unless_told().await?,
@@ -174,7 +181,7 @@ impl Volume {
 
     /// Comes before a rename's commit, and counts on the target to go. Gives the claim of its links, to be kept until then.
     async fn prepare_rename(&self, ends: &Ends, dir: &Stat) -> Result<Option<Claim>> {
-        let Ends { from: (_, from), to: (_, to), is_dir } = ends;
+        let Ends { from: (_, from), to: (_, to), is_dir, .. } = ends;
         // A linked source's links are claimed next, and their holder may wait for no others.
         let is_plain = self.state.lock().inodes.stat_at(from).is_some_and(|it| it.ties.names().is_empty());
         let links = self.preserve(to).await?.filter(|_| is_plain);
@@ -195,17 +202,22 @@ impl Volume {
         self.admit(Intent::Change).await.map(|()| links)
     }
 
-    /// Takes the files that it moves out of `left_behind`. After an interruption it goes on while `caller` waits.
+    /// Takes the files that it moves out of `left_behind`, and adds those that arrive as unfinished to `arrived`.
+    /// After an interruption it goes on while `caller` waits.
     async fn commit_rename(
         &self,
         ends: &Ends,
         rename: &mut Rename,
         mut links: Option<Claim>,
-        left_behind: &mut BTreeMap<Path, u64>,
+        (left_behind, arrived): (&mut BTreeMap<Path, u64>, &mut Vec<Path>),
         mut caller: oneshot::Sender<()>,
     ) -> Result<Option<OrderKey>> {
         let mut each = |moved: &Stat| {
             left_behind.remove(&moved.path);
+            if ends.is_unfinished && !moved.is_dir() {
+                let (from, to) = (&ends.from.1, &ends.to.1);
+                arrived.extend(moved.path.below(from).map_or(Some(to.clone()), |rest| to.join(rest).ok()));
+            }
             // An open file that someone else has replaced must not follow the replacement.
             let inodes = &mut self.state.lock().inodes;
             if let Some(ino) =

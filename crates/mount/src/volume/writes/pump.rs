@@ -63,6 +63,7 @@ impl Volume {
         if let Some(inode) = inode {
             inode.writes.note_queued(seq, target.born.is_none(), fills);
             inode.open.version.take_if(|_| changes_bytes);
+            inode.open.is_unfinished |= changes_bytes;
         }
         self.writes.queued.notify_one();
         Ok(seq)
@@ -196,6 +197,9 @@ impl Volume {
         let session = if matches!(witness, Witness::Nobody) { &self.session } else { series };
         let awaited = self.state.lock().writes.backlog.is_awaited(seq).then(|| session.awaited());
         let session = awaited.as_ref().unwrap_or(session);
+        let unfinished =
+            (witness.ino().is_some() && !matches!(edit, Edit::SetAttrs { .. })).then(|| session.unfinished());
+        let session = unfinished.as_ref().unwrap_or(session);
         let target = Target { path: path.clone(), born, linked_names };
         let mut sent = Sent { seq, target, witness, len: edit.len(), pending: None };
         if let Some(code) = stopped {
