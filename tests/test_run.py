@@ -130,6 +130,19 @@ def test_a_token_file_exists_only_after_a_success(job, tmp_path):
     assert job("arden", "true", "--token-file", "/dev/stdout").startswith(b"tok_")
 
 
+def test_a_failure_has_a_token_of_its_own(job, tmp_path):
+    good, bad = tmp_path / "good", tmp_path / "bad"
+    options = "--token-file", good, "--failure-token-file", bad
+    job("brisk", "seq 100000 > half; kill -9 $$", *options, code=137)
+    assert not good.exists()
+    assert job("corvel", "tail -n 1 half", "--after", bad.read_text().strip()) == b"100000\n"
+    job("brisk", "true", *options)
+    assert good.exists() and not bad.exists()
+    bad.write_text("earlier")
+    run("run", f"--failure-token-file={bad}", "--no-such-option", code=2)
+    assert not bad.exists()
+
+
 @pytest.mark.parametrize("rest", [["--help"], ["-h"], ["c", "dir", "--help"]])
 def test_asking_for_help_spares_the_token_file(tmp_path, rest):
     (token := tmp_path / "token").write_text("earlier")

@@ -6,11 +6,12 @@ site=$1 script=$2 workdir=$PWD
 
 token=$(getfattr --only-values --name user.plait.token .)
 job=$(mktemp --directory "$EXAMPLE_DIR/jobs/XXXXXXXX")
+echo "$site" >"$job/site"
 cd /
 {
     flock --shared "$EXAMPLE_DIR/jobs.lock" unshare --map-root-user --mount \
         sh -c 'mount -t tmpfs hides-the-submitters-mount "$0" && exec "$@"' "$workdir" \
         "$PLAIT" --config "$EXAMPLE_DIR/cluster/$site.toml" run --after "$token" --token-file "$job/token" \
-        genomes "$workdir" -- "$script" && touch "$job/done" || touch "$job/failed"
+        --failure-token-file "$job/failure-token" genomes "$workdir" -- "$script" && touch "$job/done" || touch "$job/failed"
 } >>"$EXAMPLE_DIR/jobs-$site.log" 2>&1 &
 basename "$job"

@@ -182,6 +182,10 @@ impl Mount {
         self.volume.root.get().is_some_and(|root| has_ended || !root.is_in_place())
     }
 
+    pub fn session(&self) -> Session {
+        self.volume.session.clone()
+    }
+
     /// The path of a file that a program has open for writing.
     pub fn open_for_writing(&self) -> Option<plait_client::Path> {
         self.volume.open_for_writing()

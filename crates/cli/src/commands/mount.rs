@@ -14,14 +14,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result, anyhow};
 use futures::FutureExt;
 use futures::stream::{self, Stream, StreamExt};
-use plait_client::Token;
+use plait_client::{Session, Token};
 use plait_mount::{Mount, Options};
 use plait_net::config::ClientConfig;
 use rustix::process::{Rlimit, Signal};
 
 use self::job::{Job, killed_by};
-use self::token_file::TokenFile;
 pub use self::token_file::clear_named_token_file;
+use self::token_file::{TokenFile, TokenFiles};
 use crate::remote::{When, block_on_threads, parse_time};
 use crate::show::report_arrival;
 use crate::{Context, interrupt};
@@ -65,12 +65,18 @@ pub struct Mounting {
     /// First wait until this site shows all that the token names
     #[arg(long, value_name = "TOKEN")]
     after: Option<Token>,
+    /// First wait until this site shows all that the other sites have acknowledged in the container
+    #[arg(long)]
+    catch_up: bool,
     /// End only when all that was written and read is on disk at another site too
     #[arg(long)]
     flush: bool,
     /// After a success, write to this file a token that names all that was written and read
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// After a failure, write such a token to this file instead, so that whoever cleans up can wait for the output
+    #[arg(long, value_name = "FILE")]
+    failure_token_file: Option<PathBuf>,
     /// How long to wait for the site, a token, the last writers or a flush: seconds, or a time such as 5m
     #[arg(long, value_name = "TIME", default_value = "30", value_parser = parse_time)]
     timeout: Duration,
@@ -100,12 +106,13 @@ impl Command {
         log.log_internal_errors(false).with_env_filter("plait_mount=warn").init();
         let (Self::Mount(mounting) | Self::Run { mounting, .. }) = &self;
         // This comes first, so that no failure leaves an earlier run's token.
-        let token_file = mounting.token_file.as_deref().map(TokenFile::clear).transpose();
+        let tokens =
+            TokenFiles::clear(mounting.token_file.as_deref(), mounting.failure_token_file.as_deref());
         let config = context.client_config();
         match &self {
-            Self::Mount(_) => block_on_threads(WORKERS, mounting.serve(&config?, token_file?)).map(|()| 0),
+            Self::Mount(_) => block_on_threads(WORKERS, mounting.serve(&config?, tokens?)).map(|()| 0),
             Self::Run { command, .. } => {
-                let run = async { mounting.run(&config?, token_file?, command, context.open_files).await };
+                let run = async { mounting.run(&config?, tokens?, command, context.open_files).await };
                 Ok(block_on_threads(WORKERS, run).unwrap_or_else(|error| complain(&error, FAILED)))
             }
         }
@@ -125,6 +132,9 @@ impl Mounting {
             allow_other,
         };
         let container = self.when.of(&self.container.parse()?)?.to_string();
+        if self.catch_up {
+            super::catch_up::catch_up(config, &container, None, timeout).await?;
+        }
         Ok(Mount::new(config, &container, &self.dir, options).await?)
     }
 
@@ -152,7 +162,7 @@ impl Mounting {
         &self,
         mount: Mount,
         job: Option<Job>,
-        token_file: Option<TokenFile>,
+        (tokens, has_failed): (TokenFiles, bool),
         signals: impl Stream<Item = Signal> + Unpin,
     ) -> Result<()> {
         let stopped = || Err(anyhow!("a signal ended the wait, so the output may not be saved"));
@@ -166,8 +176,9 @@ impl Mounting {
             _ = stops.as_mut().peek() => stopped(),
         };
         let is_displaced = has_job && mount.is_displaced();
+        let session = mount.session();
         let save = async {
-            let session = mount.finish().await?;
+            mount.finish().await?;
             if self.flush {
                 session.flush(self.timeout).await?;
             }
@@ -177,9 +188,13 @@ impl Mounting {
                 "{:?} was unmounted, so later output is not in the container",
                 self.dir
             );
-            let Some(file) = token_file else { return Ok(()) };
-            let token = tokio::time::timeout(self.timeout, session.token()).await;
-            file.write(token.context("the site gave no token in time")??)
+            self.write_token(&session, tokens.success.filter(|_| !has_failed)).await
+        };
+        let save = async {
+            let saved = save.await;
+            let told =
+                self.write_token(&session, tokens.failure.filter(|_| has_failed || saved.is_err())).await;
+            saved.and(told)
         };
         tokio::select! {
             biased;
@@ -188,7 +203,13 @@ impl Mounting {
         }
     }
 
-    async fn serve(&self, config: &ClientConfig, token_file: Option<TokenFile>) -> Result<()> {
+    async fn write_token(&self, session: &Session, file: Option<TokenFile>) -> Result<()> {
+        let Some(file) = file else { return Ok(()) };
+        let token = tokio::time::timeout(self.timeout, session.token()).await;
+        file.write(token.context("the site gave no token in time")??)
+    }
+
+    async fn serve(&self, config: &ClientConfig, tokens: TokenFiles) -> Result<()> {
         let mut signals = interrupt::signals(&SIGNALS)?;
         let mut mounting = std::pin::pin!(self.mount(config));
         let mut mount = tokio::select! {
@@ -197,21 +218,20 @@ impl Mounting {
                 // Programs can use it a moment before it is ready, and their writes must be saved.
                 let mount = tokio::time::timeout(READY_WITHIN, mounting).await.ok();
                 let mount = mount.context("interrupted before the mount was ready")??;
-                return self.finish(mount, None, token_file, signals).await;
+                return self.finish(mount, None, (tokens, false), signals).await;
             }
         };
         let served = tokio::select! {
             served = mount.unmounted() => served,
             Some(_) = signals.next() => Ok(()),
         };
-        let token_file = token_file.filter(|_| served.is_ok());
-        self.finish(mount, None, token_file, signals).await.and(served.map_err(Into::into))
+        self.finish(mount, None, (tokens, served.is_err()), signals).await.and(served.map_err(Into::into))
     }
 
     async fn run(
         &self,
         config: &ClientConfig,
-        token_file: Option<TokenFile>,
+        tokens: TokenFiles,
         command: &[OsString],
         open_files: Rlimit,
     ) -> Result<u8> {
@@ -234,7 +254,7 @@ impl Mounting {
             }
             Err(error) => (complain(&error, FAILED), None),
         };
-        let finished = self.finish(mount, job, token_file.filter(|_| code == 0), signals).await;
+        let finished = self.finish(mount, job, (tokens, code != 0), signals).await;
         Ok(finished.map_or_else(|error| complain(&error, if code == 0 { FAILED } else { code }), |()| code))
     }
 }

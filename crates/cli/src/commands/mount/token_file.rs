@@ -1,4 +1,4 @@
-//! The file of `--token-file`. It exists only after a success, and then whole.
+//! The files of `--token-file` and `--failure-token-file`. Each exists only after its outcome, and then whole.
 
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
@@ -7,6 +7,22 @@ use std::{fs, io};
 
 use anyhow::{Context, Result};
 use plait_client::Token;
+
+const OPTIONS: [&str; 2] = ["--token-file", "--failure-token-file"];
+
+pub struct TokenFiles {
+    pub success: Option<TokenFile>,
+    pub failure: Option<TokenFile>,
+}
+
+impl TokenFiles {
+    /// Clears both, also if one fails.
+    pub fn clear(success: Option<&Path>, failure: Option<&Path>) -> Result<Self> {
+        let cleared = [success, failure].map(|path| path.map(TokenFile::clear).transpose());
+        let [success, failure] = cleared;
+        Ok(Self { success: success?, failure: failure? })
+    }
+}
 
 pub struct TokenFile {
     path: PathBuf,
@@ -19,7 +35,10 @@ pub fn clear_named_token_file(args: &[OsString]) {
     let own: Vec<_> = args.iter().map(|arg| arg.as_bytes()).take_while(|&arg| arg != b"--").collect();
     let mut own = own.into_iter().skip_while(|&arg| arg != b"run" && arg != b"mount");
     while let Some(arg) = own.next() {
-        let named = if arg == b"--token-file" { own.next() } else { arg.strip_prefix(b"--token-file=") };
+        let named = match OPTIONS.iter().find_map(|option| arg.strip_prefix(option.as_bytes())) {
+            Some(b"") => own.next(),
+            rest => rest.and_then(|rest| rest.strip_prefix(b"=")),
+        };
         if let Some(Err(error)) = named.map(|path| TokenFile::clear(Path::new(OsStr::from_bytes(path)))) {
             super::complain(&error, 2);
         }
