@@ -9,7 +9,7 @@ from pathlib import Path
 
 import fsspec
 from botocore.exceptions import BotoCoreError, ClientError
-from rig import at, config
+from rig import at, config, run
 from s3 import _s3
 
 TIMEOUT = 60
@@ -43,9 +43,32 @@ class Python:
         with self.session.view() as view:
             return files_of(view, tree)
 
+    def catch_up(self):
+        self.session.catch_up(timeout=TIMEOUT)
+
     def put_flushed(self, path, data):
         (session := self.session).put(path, data)
         session.flush(TIMEOUT)
+
+
+class Command:
+    def __init__(self, site, container):
+        self.site, self.container = site, container
+        self.who = {"via": "command", "site": site, "container": container}
+
+    def run(self, *words):
+        done = run("plait", "--config", config(self.site), *words, "--timeout", str(TIMEOUT), text=False)
+        if done.returncode:
+            raise (FileNotFoundError if b"no such file" in done.stderr else ConnectionError)(
+                done.stderr.decode()
+            )
+        return done.stdout
+
+    def get(self, path):
+        return self.run("cat", f"{self.container}/{path}")
+
+    def catch_up(self):
+        self.run("catch-up", self.container)
 
 
 class Witness:
@@ -103,6 +126,16 @@ class Fsspec:
     def copy(self, path, to):
         self.fs.cp_file(self.name(path), self.name(to))
 
+    def get(self, path):
+        with self.fs.open(self.name(path)) as file:
+            return file.read()
+
+    def stream(self, path, parts):
+        with self.fs.open(self.name(path), "ab") as file:
+            for part in parts:
+                file.write(part)
+                file.flush()
+
     def increment(self, path):
         with self.fs.open(self.name(path), "r+b") as file:
             value = int(file.read()) + 1
@@ -159,6 +192,9 @@ class S3:
 
     def copy(self, path, to):
         self.ask("copy_object", Key=to, CopySource=f"{self.python.container}/{path}")
+
+    def get(self, path):
+        return self.ask("get_object", Key=path)["Body"]
 
     def increment(self, path):
         old = self.ask("get_object", Key=path)
@@ -223,6 +259,15 @@ class Mount:
             with mmap.mmap(file, 0) as mapping:
                 mapping[offset : offset + len(data)] = data
                 mapping.flush()
+
+    def get(self, path):
+        return (self.top / path).read_bytes()
+
+    def stream(self, path, parts):
+        with open(self.made(path), "wb") as file:
+            for part in parts:
+                file.write(part)
+                file.flush()
 
     def truncate(self, path, size):
         os.truncate(self.top / path, size)

@@ -4,7 +4,7 @@ import json
 
 import _rules
 from _events import good, having
-from _model import DOOMED
+from _model import DOOMED, content, digest
 
 VIAS = "python", "fsspec", "s3", "mount"
 NEEDED = [
@@ -12,6 +12,7 @@ NEEDED = [
     *(("flush", {"via": via, "site": DOOMED}) for via in ("python", "witness", "fsspec", "s3")),
     *(("increment", {"via": via}) for via in ("fsspec", "s3")),
     *(("append", {"via": via, "number": 1}) for via in ("python", "fsspec", "mount")),
+    *((kind, {"via": via}) for kind in ("finished", "caught") for via in (*VIAS, "command")),
     ("history", {"version": 2}),
     ("past", {}),
     ("step", {"container": "open"}),
@@ -60,6 +61,18 @@ def lose_a_put(events):
     events.append(put | {"tree": "trees/lost", "step": put["step"] | {"path": "trees/lost/f"}})
 
 
+def read_a_prefix(events, via):
+    """Each interface has ended one read before the faults."""
+    read = min(good(events, "finished", via=via), key=lambda it: it["ended"])
+    read["got"] = digest(content(read["path"], read["size"])[:-1])
+
+
+def catch_up_in_a_partition(events):
+    call = first(events, "catch-up")
+    span = {"from": call["began"] - 1, "until": call["ended"] + 1}
+    events.append(first(events, "fault") | span | {"how": "cut_site", "site": call["site"]})
+
+
 PLANTS = {
     _rules.trees: [
         *(
@@ -89,6 +102,16 @@ PLANTS = {
         ("flushed", lambda it: last(it, "flushed")[first(it, "flush", site=DOOMED)["path"]].reverse()),
         ("flush fails", flush_in_a_partition),
         ("flush works", fail_a_flush_beside_a_dead_node),
+    ],
+    _rules.hand_offs: [
+        *(("whole", lambda it, via=via: read_a_prefix(it, via)) for via in (*VIAS, "command")),
+        ("prefix", lambda it: first(it, "finished").update(got=[1, 1])),
+        *(
+            ("caught up", lambda it, via=via: first(it, "caught", via=via).update(got=None))
+            for via in (*VIAS, "command")
+        ),
+        ("catch-up works", lambda it: first(it, "catch-up").update(error="WaitTimeoutError")),
+        ("catch-up fails", catch_up_in_a_partition),
     ],
     _rules.placement: [
         ("refused outside", lambda it: having(it, "outside")[0].pop("error")),

@@ -1,6 +1,7 @@
 """The clients. Each is a generator that yields between its rounds. They record, and judge nothing."""
 
 import itertools
+import time
 
 from _interfaces import files_of
 from _model import after, content, digest, draw, is_refusal
@@ -128,6 +129,50 @@ def flusher(record, rng, name, client):
         yield record.call(
             "flush", lambda: client.put_flushed(path, content(path, size)), path=path, size=size, **client.who
         )
+
+
+def digest_at(client, path):
+    try:
+        return digest(client.get(path))
+    except FileNotFoundError:
+        return None
+
+
+def streamer(record, rng, name, clients):
+    """One keeps a file open until its start has had time to spread. Another site reads it as soon as it is closed."""
+
+    def parts(data):
+        yield data[: len(data) // 3]
+        time.sleep(0.5)
+        yield data[len(data) // 3 :]
+
+    for number in itertools.count():
+        yield
+        path, size = f"streams/{name}-{number}", rng.choice((3000, 3000, 900_000))
+        writer = rng.choice([it for it in clients if it.who["via"] in ("mount", "fsspec")])
+        reader = rng.choice([it for it in clients if it.site != writer.site])
+        wrote = record.call("stream", lambda: writer.stream(path, parts(content(path, size))), **writer.who)
+        if "error" not in wrote:
+            file = {"path": path, "size": size, "writer": writer.site}
+            record.call("finished", lambda: digest_at(reader, path), **file, **reader.who)
+
+
+def catcher(record, rng, name, clients):
+    """One replaces a file that another site has just read. A third catches up there, and the reader looks again."""
+    paths = {it: f"caught/{name}-{k}" for k, it in enumerate(clients) if it.who["via"] != "command"}
+    for number in itertools.count():
+        yield
+        writer = rng.choice(list(paths))
+        reader = rng.choice([it for it in clients if it.site != writer.site])
+        waiters = [it for it in clients if it.site == reader.site and it.who["via"] in ("python", "command")]
+        path, data, waiter = paths[writer], content(f"{name}-{number}", 100 + number), rng.choice(waiters)
+        record.call("before", lambda: digest_at(reader, path), **reader.who)
+        if "error" in record.call("replace", lambda: writer.put(path, data), **writer.who):
+            paths[writer] = f"{path}-again"
+        elif "error" not in record.call("catch-up", waiter.catch_up, **waiter.who):
+            record.call(
+                "caught", lambda: digest_at(reader, path), path=path, wanted=digest(data), **reader.who
+            )
 
 
 def outsider(record, rng, name, clients):

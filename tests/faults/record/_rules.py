@@ -134,6 +134,38 @@ def flushes(events):
             yield "flush works", flush
 
 
+def parts(fault, container, one, other):
+    """Whether the fault leaves no way between two of the container's sites."""
+    if fault["how"] == "cut_link":
+        return set(HOMES[container]) == {fault["site"], fault["other"]}
+    return fault["how"] in ("cut_site", "kill_site", "fill_site") and fault["site"] in (one, other)
+
+
+def hand_offs(events):
+    faults = having(events, "fault")
+    for read in (it for it in good(events, "finished") if it["got"]):
+        data, ends = content(read["path"], read["size"]), (read["container"], read["site"], read["writer"])
+        if read["got"] != digest(data[: read["got"][0]]):
+            yield "prefix", read
+        elif read["got"] != digest(data) and not any(
+            parts(it, *ends) and overlaps(it, read) for it in faults
+        ):
+            yield "whole", read
+    yield from (("caught up", it) for it in good(events, "caught") if it["got"] != it["wanted"])
+    for call in having(events, "catch-up"):
+        container, site = call["container"], call["site"]
+        reasons = [
+            it for it in faults if any(parts(it, container, site, other) for other in HOMES[container])
+        ]
+        if "error" in call and not any(overlaps(it, call) for it in reasons):
+            yield "catch-up works", call
+        cuts = (it for it in reasons if it["how"] != "fill_site")
+        if "error" not in call and any(
+            it["from"] < call["began"] and call["ended"] < it["until"] for it in cuts
+        ):
+            yield "catch-up fails", call
+
+
 def placement(events):
     yield from (("refused outside", it) for it in good(events, "outside"))
     for event in having(events, "disks"):
@@ -157,4 +189,8 @@ def errors(events):
 
 
 def broken(events):
-    return [it for check in (trees, counters, appends, flushes, placement, errors) for it in check(events)]
+    return [
+        it
+        for check in (trees, counters, appends, flushes, hand_offs, placement, errors)
+        for it in check(events)
+    ]

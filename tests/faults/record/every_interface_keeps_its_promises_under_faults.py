@@ -20,7 +20,7 @@ import _plants
 import _roles
 import _rules
 from _events import Record, good, having
-from _interfaces import S3, TIMEOUT, Fsspec, Mount, Python, Witness, files_of
+from _interfaces import S3, TIMEOUT, Command, Fsspec, Mount, Python, Witness, files_of
 from _model import DOOMED, HOMES, SITES
 from rig import CLUSTER, TMP, at, check, dev, forks, kill, mount, now, run, threads, up, verdict
 
@@ -102,6 +102,9 @@ def start_load():
             pause=0,
         )
         load.add(f"{name}-history", _roles.historian, lambda: clients(container, Python))
+        for role in _roles.streamer, _roles.catcher:
+            everyone = lambda: clients(container, Python, Fsspec, S3, Command) + mounts(container)
+            load.add(f"{name}-{role.__name__}", role, everyone)
         for site in HOMES[container]:
             load.add(f"{name}-{site}", _roles.flusher, *flushers(site, container), pause=0.3)
     load.add(
