@@ -11,6 +11,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [A ctime follows a change's arrival](ctime.md)
 - [A directory's mtime is derived when it is read](directory-times.md)
 - [A file's rename reads once, from two shards](commit-by-rename.md)
+- [A hand-off needs no token](hand-offs-without-tokens.md)
 - [A lane changes keeper without a pause](moving-a-lane.md)
 - [A long file moves in parts with adjacent keys](long-renames.md)
 - [A lost site's lanes end, and nothing is let in](ended-lanes.md)
