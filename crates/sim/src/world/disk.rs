@@ -16,6 +16,7 @@ use plait_model::terms::Terms;
 use plait_model::{Cut, LaneId, Offset, Ranges, Topology};
 use plait_protocol::Now;
 
+use super::Conditions;
 use crate::oracle::Contents;
 
 const CAPACITY: u64 = 100 << 30;
@@ -223,8 +224,9 @@ impl Disk {
     }
 
     /// What it has to say of its room. With a `capacity` its batches take some.
-    pub(super) fn space(&self, fullness: Fullness, capacity: Option<u64>) -> Outcome {
-        let stored = || self.batches.values().map(|it| it.bytes.len() as u64).sum();
+    pub(super) fn space(&self, conditions: Conditions) -> Outcome {
+        let Conditions { fullness, capacity, room_per_byte, .. } = conditions;
+        let stored = || self.batches.values().map(|it| room_per_byte * it.bytes.len() as u64).sum();
         capacity
             .map_or(fullness.report(), |total| Outcome::Space { free: total.saturating_sub(stored()), total })
     }

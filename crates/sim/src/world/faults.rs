@@ -69,7 +69,7 @@ impl World {
     /// Tells the node of its disk's space now, rather than within a second.
     pub fn report_space(&mut self, node: NodeId) {
         let host = self.host(node);
-        let report = host.disk.space(host.conditions.fullness, host.conditions.capacity);
+        let report = host.disk.space(host.conditions);
         self.deliver(node, Input::Disk(report));
     }
 
