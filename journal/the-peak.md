@@ -12,6 +12,8 @@ One machine cannot answer these, since its nodes share one disk, one kernel and 
 6. On 498 again: do spare copies, moves without a pause and the node's inbox hold at sites of 166 nodes, and what is left of the gap to the bare path?
 7. On 30: which savings in a commit's packets pay where a packet is dear? Is the mixed size fresh, and how long does a site take to catch up?
 8. On 498, a third time: which machines make the slow acknowledgements, what rate is fresh, and what do faults cost at that size?
+9. On 102, since 30 do not show it: do the balancer's caps stop the decline of a run of 170 s, and keep the disks even?
+10. If so, on 498: does that hold until 200 million files, where does the time go, and why are the last machines last?
 
 `bench/machines.py` ran every step, with default settings, twelve writer processes on each machine, and round trips of 40, 90 and 150 ms. Each table is one set of
 machines, in order, so only its own rows compare. Warm-up runs of 8 to 15 s are left out; their acknowledgement p99 was 23 to 913 ms. *Stolen* is the processor time
