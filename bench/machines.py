@@ -2,12 +2,14 @@
 
 Run it on every machine, with the same arguments but for --me. A step is BUILD:RATE[:OPTION=VALUE...], with
 RATE in writes a second for each machine, and gets a new cluster. The first machine prints a line for each
-step, and keeps the reports in --out. It hands out the clusters' keys in the clear, so use a closed network.
+step, and keeps the reports in --out, for phases.py. It hands out the clusters' keys in the
+clear, so use a closed network.
 """
 
 import argparse
 import base64
 import contextlib
+import gzip
 import json
 import os
 import resource
@@ -20,8 +22,11 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, fields
 from pathlib import Path
+from statistics import median
 from typing import Any
 
+import gauges
+import phases
 from meeting import Meeting
 
 SITES = ("arden", "brisk", "corvel")
@@ -45,6 +50,8 @@ class Step:
     bare: int = 0
     #: Milliseconds between the bare path's batches.
     batch_gap: int = 3
+    #: 1 for the most that the machines can send, receive and sync at once, whatever RATE is.
+    ring: int = 0
     remote_copies: int = 0
     retention: str = ""
     #: Stop 1% of the writers, and at each site kill one node and pause another for this many seconds.
@@ -87,6 +94,8 @@ class Turn:
         self.lead = 2 + len(self.hosts) / 30
         self.copies = [f"--remote-copies={step.remote_copies}"] if step.remote_copies else []
         self.stack = contextlib.ExitStack()
+        self.node: subprocess.Popen[bytes] | None = None
+        self.start = 0
 
     def spawn(self, *command: Word, **options: Any) -> subprocess.Popen[bytes]:
         process = self.stack.enter_context(subprocess.Popen(command, **options))
@@ -98,16 +107,35 @@ class Turn:
         with self.stack:
             self.stack.callback(os.sync)
             self.stack.callback(shutil.rmtree, self.dir)
-            return self.bare() if self.step.bare else self.hand_off()
+            if self.step.ring:
+                return self.ring()
+            with gauges.Gauges(
+                self.dir, self.program, lambda: self.node.pid if self.node else None
+            ) as meters:
+                report = self.bare() if self.step.bare else self.hand_off()
+            return report | self.gather(meters.readings)
+
+    def gather(self, readings: list[gauges.Reading]) -> Report:
+        """Keeps every machine's gauges on the first."""
+
+        def save(machines: list[Report]) -> list[Report]:
+            record = {"start": self.start, "sites": len(SITES), "machines": machines}
+            Path(f"{self.prefix}.gauges.gz").write_bytes(gzip.compress(json.dumps(record).encode(), 1))
+            fullest = {"fullest_disks": phases.fullest_disks(phases.machines_of(record), len(SITES))}
+            return [fullest, *({} for _ in machines[1:])]
+
+        own = {"cores": os.cpu_count(), "processor": gauges.processor(), "readings": readings}
+        report: Report = self.meeting.hold(own, save)
+        return report
 
     def agree_on_start(self) -> int:
         """Meanwhile sends each machine of the site a packet, since a network can be slow with the first."""
-        start, first = self.meeting.moment(self.lead), self.me - self.me % self.per_site
+        self.start, first = self.meeting.moment(self.lead), self.me - self.me % self.per_site
         for host in self.hosts[first : first + self.per_site]:
             family, kind, *_, address = socket.getaddrinfo(host, self.port, type=socket.SOCK_DGRAM)[0]
             with socket.socket(family, kind) as sender:
                 sender.sendto(b"", address)
-        return start
+        return self.start
 
     def deploy(self, _: list[None]) -> list[dict[str, str]]:
         """Makes a cluster, and returns each machine's files."""
@@ -127,7 +155,8 @@ class Turn:
 
     def start_node(self) -> subprocess.Popen[bytes]:
         with open(f"{self.prefix}.log", "a") as log:
-            return self.spawn(self.program, "node", "--config", self.dir / "node.toml", stderr=log)
+            self.node = self.spawn(self.program, "node", "--config", self.dir / "node.toml", stderr=log)
+        return self.node
 
     def hand_off(self) -> Report:
         step, machines = self.step, len(self.hosts)
@@ -190,6 +219,20 @@ class Turn:
         ).wait()
         return self.merge()
 
+    def ring(self) -> Report:
+        first = self.me - self.me % self.per_site
+        after = self.hosts[first + (self.me + 1) % self.per_site]
+        ends = [
+            f"--listen=0.0.0.0:{self.port}",
+            f"--to={after}:{self.port}",
+            f"--seconds={self.step.seconds}",
+        ]
+        sleep_until(self.meeting.moment(1))
+        figures = output_of(self.program, "bench", "limit", self.dir, "--json", *ends)
+        own = json.loads(figures.splitlines()[0])["value"]
+        rates = self.meeting.hold(own, lambda rates: [sorted(rates), *([] for _ in rates[1:])])
+        return {"ring_mb_per_s": rates}
+
     def profile(self, start: int) -> None:
         sleep_until(start + self.step.seconds / 4)
         data, seconds = self.dir / "perf.data", str(min(self.step.seconds / 2, 20))
@@ -239,10 +282,19 @@ class Turn:
 
 
 def summary(report: Report) -> Iterator[str]:
-    if not report:
+    if rates := report.get("ring_mb_per_s"):
+        yield f"{sum(rates):.0f} MB/s in all"
+        yield f"least {rates[0]:.0f}, median {median(rates):.0f}, most {rates[-1]:.0f}"
+        return
+    if "acked" not in report:
         yield "no result"
         return
     yield "ack {ack_p50_ms:.1f} {ack_p99_ms:.1f} {ack_max_ms:.0f} ms".format(**report)
+    if "calm_seconds" in report:
+        for name in ("sound_machines", "calm_seconds"):
+            yield "{} {ack_p99_ms:.1f} ms ({percent:.0f}%)".format(name, **report[name])
+        for name in ("first_minute", "last_minute"):
+            yield "{} {ack_p99_ms:.1f} {visible_p99_ms:.0f} ms".format(name, **report[name])
     if machines := report.get("machines"):
         shares = (
             "{servers:.0f}+{generators:.0f}+{rest:.0f}% {stolen:.0f}% stolen {switches_per_s:.0f} switches"
@@ -255,6 +307,7 @@ def summary(report: Report) -> Iterator[str]:
             1e6 * report[f"{name}_cpu_s"] / max(1, report["acked"]) for name in ("server", "generator")
         )
         yield f"CPU {node:.0f}+{generator:.0f} us a write"
+        yield "fullest disks " + " ".join(f"{it:.2f}x" for it in report["fullest_disks"])
         yield ", ".join(report["not_fresh_because"]) or "fresh"
     if stages := report.get("stages"):
         yield "stages " + " ".join("{mean_ms:.1f}/{p99_ms:.0f}".format(**stage) for stage in stages)

@@ -32,6 +32,10 @@ impl Latency {
     }
 
     pub fn add(&mut self, other: &Self) {
+        // A finer histogram would take a coarse one's durations at their lowest.
+        if self.0.is_empty() && self.0.sigfig() > other.0.sigfig() {
+            return self.clone_from(other);
+        }
         self.0.add(&other.0).expect("the histogram grows");
     }
 

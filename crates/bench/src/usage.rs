@@ -7,8 +7,11 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
-use crate::handoff::ACK_P99_MS;
+use crate::handoff::{ACK_P99_MS, Ends, Tally};
 use crate::{Latency, rounded};
+
+/// A machine is sound, and one of its seconds calm, if its host takes less than this much of a core.
+const CALM: f64 = 0.25;
 
 /// The cost of one run's timed window.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,6 +23,9 @@ pub struct Usage {
     pub server_rss: u64,
     pub generator_rss: u64,
     pub machines: Vec<Machine>,
+    /// The acknowledgements of the sound machines, and those of every machine's calm seconds.
+    pub sound: Latency,
+    pub calm: Latency,
 }
 
 /// Where one machine's processors went during the window, in percent of one, and how its writers fared.
@@ -38,6 +44,12 @@ pub struct Machine {
     pub acks: u64,
     /// Those that took longer than a fresh run's p99 may.
     pub slow_acks: u64,
+    pub ack_p99_ms: f64,
+    /// Of its own writes.
+    pub visible_p99_ms: f64,
+    /// When its writers had their last acknowledgement, in seconds from the window's start.
+    pub written_s: f64,
+    pub ends: Ends,
 }
 
 /// What the kernel counts for the whole machine.
@@ -47,6 +59,8 @@ pub struct Whole {
     idle_s: f64,
     stolen_s: f64,
     switches: f64,
+    /// What was stolen in each second.
+    thefts_s: Vec<f64>,
 }
 
 impl Whole {
@@ -56,13 +70,20 @@ impl Whole {
             clock.until(time).await;
             Self::read(clock).context("cannot read /proc/stat")
         };
-        let (first, last) = (read(Duration::ZERO).await?, read(end).await?);
+        let first = read(Duration::ZERO).await?;
+        let mut totals = vec![first.stolen_s];
+        for second in 1..end.as_secs() {
+            totals.push(read(Duration::from_secs(second)).await?.stolen_s);
+        }
+        let last = read(end).await?;
+        totals.push(last.stolen_s);
         Ok(Self {
             cores: last.cores,
             seconds: last.seconds - first.seconds,
             idle_s: last.idle_s - first.idle_s,
             stolen_s: last.stolen_s - first.stolen_s,
             switches: last.switches - first.switches,
+            thefts_s: totals.windows(2).map(|pair| pair[1] - pair[0]).collect(),
         })
     }
 
@@ -84,6 +105,7 @@ impl Whole {
             idle_s: seconds(4)? + seconds(5)?,
             stolen_s: seconds(8)?,
             switches: field("ctxt ", 1)?,
+            thefts_s: Vec::new(),
         })
     }
 }
@@ -107,12 +129,19 @@ impl Usage {
             wan_cpu_s: cpu(wan),
             server_rss: rss(servers),
             generator_rss: rss(generator),
-            machines: Vec::new(),
+            ..Self::default()
         }
     }
 
     /// Accounts for the whole of the machine where these processes ran.
-    pub fn on_machine(mut self, part: u32, whole: Whole, acks: &Latency) -> Self {
+    pub(crate) fn on_machine(mut self, part: u32, whole: Whole, tally: &Tally) -> Self {
+        let acks = &tally.ack.all;
+        if whole.stolen_s < CALM * whole.seconds {
+            self.sound.add(acks);
+        }
+        // What is acknowledged after the window counts with its last second.
+        let theft = |second| whole.thefts_s.get(second).or(whole.thefts_s.last());
+        self.calm.add(&tally.ack.during(|second| theft(second).is_some_and(|&it| it < CALM)));
         let percent = |cpu_s: f64| rounded(100.0 * cpu_s / whole.seconds);
         let known_s = self.server_cpu_s + self.generator_cpu_s + whole.idle_s + whole.stolen_s;
         self.machines.push(Machine {
@@ -125,6 +154,10 @@ impl Usage {
             switches_per_s: (whole.switches / whole.seconds).round(),
             acks: acks.count(),
             slow_acks: acks.count_over(ACK_P99_MS),
+            ack_p99_ms: acks.ms(0.99),
+            visible_p99_ms: tally.visible.all.ms(0.99),
+            written_s: tally.last_ack.as_secs_f64(),
+            ends: tally.ends,
         });
         self
     }
@@ -136,6 +169,8 @@ impl Usage {
         self.server_rss = self.server_rss.max(other.server_rss);
         self.generator_rss = self.generator_rss.max(other.generator_rss);
         self.machines.extend_from_slice(&other.machines);
+        self.sound.add(&other.sound);
+        self.calm.add(&other.calm);
     }
 }
 
@@ -183,4 +218,29 @@ pub fn disk_bytes(pid: u32) -> Option<[u64; 2]> {
     let io = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
     let field = |name| io.lines().find_map(|line| line.strip_prefix(name))?.parse().ok();
     Some([field("read_bytes: ")?, field("write_bytes: ")?])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A machine whose one write in each of two seconds took 10 and 100 ms.
+    fn machine(thefts_s: [f64; 2]) -> Usage {
+        let mut tally = Tally::default();
+        for (second, ms) in [(0, 10), (1, 100)] {
+            tally.ack.record(Duration::from_secs(second), Duration::from_millis(ms), Duration::ZERO);
+        }
+        let (stolen_s, thefts_s) = (thefts_s.iter().sum(), thefts_s.into());
+        let whole = Whole { cores: 4.0, seconds: 2.0, idle_s: 0.0, stolen_s, switches: 0.0, thefts_s };
+        Usage::default().on_machine(0, whole, &tally)
+    }
+
+    #[test]
+    fn sound_machines_and_calm_seconds_are_those_that_lost_under_a_quarter_of_a_core() {
+        let (mut sound, starved) = (machine([0.1, 0.3]), machine([0.2, 2.0]));
+        assert_eq!((sound.sound.count(), starved.sound.count()), (2, 0));
+        sound.add(&starved);
+        assert_eq!((sound.sound.count(), sound.calm.count()), (2, 2));
+        assert!(sound.sound.ms(1.0) >= 100.0 && sound.calm.ms(1.0) < 11.0);
+    }
 }

@@ -53,7 +53,7 @@ impl Assignment {
             }
         }
         let mut outcome = Outcome::merge(outcomes.into_iter().map(Ok))?;
-        outcome.tally.usage = outcome.tally.usage.on_machine(machine, whole, &outcome.tally.ack.all);
+        outcome.tally.on_machine(machine, outcome.tally.usage.clone(), whole);
         Ok(outcome)
     }
 

@@ -26,6 +26,7 @@ pub use bare::Bare;
 use futures::future::try_join_all;
 pub use machine::Assignment;
 pub use outcome::Outcome;
+pub(crate) use outcome::{Ends, Tally};
 use part::Part;
 use plait_dev::Cluster;
 pub use plan::{Load, Plan, SiteParts, Size};
@@ -76,6 +77,7 @@ pub(crate) async fn on_dev_beside(
         },
     )?;
     let mut outcome = Outcome::merge(outcomes.into_iter().map(Ok))?;
-    (outcome.processes, outcome.tally.usage) = (1, usage.on_machine(0, whole, &outcome.tally.ack.all));
+    outcome.processes = 1;
+    outcome.tally.on_machine(0, usage, whole);
     Ok(Report::new(outcome, wan_bytes()?.checked_sub(wan_before)))
 }

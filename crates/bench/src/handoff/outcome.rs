@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 use super::plan::Plan;
 use super::stages::Stages;
 use crate::Latency;
-use crate::usage::Usage;
+use crate::usage::{Usage, Whole};
 
-const MAGIC: &[u8] = b"plait handoff result 3\n";
+const MAGIC: &[u8] = b"plait handoff result 4\n";
 
 /// How long writes waited for something, overall and second by second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,6 +55,12 @@ impl Waits {
         second.gap_ms = second.gap_ms.max(gap.as_millis() as u32);
     }
 
+    /// The waits of those seconds that `counts` picks.
+    pub fn during(&self, counts: impl Fn(usize) -> bool) -> Latency {
+        let seconds = self.seconds.iter().enumerate().filter(|&(second, _)| counts(second));
+        seconds.map(|(_, second)| second.waits.clone()).sum()
+    }
+
     pub fn add(&mut self, other: &Self) {
         self.all.add(&other.all);
         for (index, other) in other.seconds.iter().enumerate() {
@@ -62,6 +68,26 @@ impl Waits {
             second.waits.add(&other.waits);
             second.gap_ms = second.gap_ms.max(other.gap_ms);
         }
+    }
+}
+
+/// When a machine ended the phases that follow its writing, in seconds from the window's start.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Ends {
+    /// The other sites' readers had the last of its sampled writes.
+    pub shown_s: f64,
+    /// Its readers had the last of the other sites' sampled writes.
+    pub read_s: f64,
+    pub check_began_s: f64,
+    pub checked_s: f64,
+}
+
+impl Ends {
+    fn add(&mut self, other: Self) {
+        self.shown_s = self.shown_s.max(other.shown_s);
+        self.read_s = self.read_s.max(other.read_s);
+        self.check_began_s = self.check_began_s.max(other.check_began_s);
+        self.checked_s = self.checked_s.max(other.checked_s);
     }
 }
 
@@ -105,6 +131,7 @@ pub struct Tally {
     /// Writes that were due in the window, and that their writers were too far behind to send.
     pub unsent: u64,
     pub last_ack: Duration,
+    pub ends: Ends,
     pub ack: Waits,
     pub visible: Waits,
     pub writers_sampled: u64,
@@ -120,6 +147,11 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// Makes this the tally of one machine, whose processes cost `usage`.
+    pub fn on_machine(&mut self, part: u32, usage: Usage, whole: Whole) {
+        self.usage = usage.on_machine(part, whole, self);
+    }
+
     pub fn found_at(&mut self, site: usize) -> &mut Found {
         self.found.resize(self.found.len().max(site + 1), Found::default());
         &mut self.found[site]
@@ -131,6 +163,7 @@ impl Tally {
         self.bytes += other.bytes;
         self.unsent += other.unsent;
         self.last_ack = self.last_ack.max(other.last_ack);
+        self.ends.add(other.ends);
         self.ack.add(&other.ack);
         self.visible.add(&other.visible);
         self.writers_sampled += other.writers_sampled;

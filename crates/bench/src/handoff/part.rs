@@ -149,6 +149,8 @@ impl Part {
                 run.tolerate("a reader", finished.await);
             }
             let sightings = std::mem::take(&mut *lookout.sightings.lock());
+            let last = sightings.iter().map(|seen| Duration::from(seen.at)).max();
+            run.tally.lock().ends.read_s = last.unwrap_or_default().as_secs_f64();
             exchange.post_sightings(sightings).await?;
         }
         // Waiting for every reader first keeps the load of the final check from slowing one.
@@ -157,7 +159,10 @@ impl Part {
             reckon::visibility(run, &writers, sightings);
         }
         drop(writers);
-        self.verify(run, summary, everything).await
+        run.tally.lock().ends.check_began_s = run.clock.now().as_secs_f64();
+        let verified = self.verify(run, summary, everything).await;
+        run.tally.lock().ends.checked_s = run.clock.now().as_secs_f64();
+        verified
     }
 
     async fn write(&self, run: &Arc<Run>) -> Result<(Vec<Writer>, Ledger, Vec<Token>)> {

@@ -63,6 +63,7 @@ pub fn visibility(run: &Run, writers: &[Writer], sites: Vec<Vec<Sighting>>) {
             tally.visible.record(acked, seen.saturating_sub(acked), seen.saturating_sub(waiting_since));
             last_seen = last_seen.max(Some(seen));
         }
+        tally.ends.shown_s = tally.ends.shown_s.max(last_seen.unwrap_or_default().as_secs_f64());
         tally.writers_sampled += u64::from(last_seen.is_some());
     }
     run.tally.lock().add(&tally);

@@ -28,6 +28,10 @@ pub struct Report {
     pub ack_p99_ms: f64,
     pub ack_max_ms: f64,
     pub ack_gap_ms: u32,
+    pub sound_machines: Share,
+    pub calm_seconds: Share,
+    pub first_minute: Minute,
+    pub last_minute: Minute,
     pub visible_p50_ms: f64,
     pub visible_p99_ms: f64,
     pub visible_max_ms: f64,
@@ -67,6 +71,27 @@ pub struct Report {
     pub timeline: Vec<Moment>,
 }
 
+/// Some of a run's acknowledgements.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Share {
+    pub percent: f64,
+    pub ack_p99_ms: f64,
+}
+
+impl Share {
+    fn of(all: &Latency, some: &Latency) -> Self {
+        let percent = ratio(100.0 * some.count() as f64, all.count() as f64).unwrap_or(0.0);
+        Self { percent, ack_p99_ms: some.ms(0.99) }
+    }
+}
+
+/// The writes that were acknowledged in one minute, or in one half of a run that is shorter than two.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Minute {
+    pub ack_p99_ms: f64,
+    pub visible_p99_ms: f64,
+}
+
 /// The writes that were acknowledged in one second.
 #[derive(Clone, Debug, Serialize)]
 pub struct Moment {
@@ -91,6 +116,11 @@ impl Report {
         tally.usage.machines.sort_by(|a, b| b.idle.total_cmp(&a.idle));
         let (Tally { ack, visible, usage, .. }, load) = (&tally, &plan.load);
         let longest_gap = |waits: &Waits| waits.seconds.iter().map(|second| second.gap_ms).max().unwrap_or(0);
+        let minute = |counts: &dyn Fn(usize) -> bool| Minute {
+            ack_p99_ms: ack.during(counts).ms(0.99),
+            visible_p99_ms: visible.during(counts).ms(0.99),
+        };
+        let (seconds, length) = (load.seconds as usize, load.seconds.div_ceil(2).min(60) as usize);
         let mut report = Self {
             fresh: false,
             within_limits: false,
@@ -100,6 +130,10 @@ impl Report {
             ack_p99_ms: ack.all.ms(0.99),
             ack_max_ms: ack.all.ms(1.0),
             ack_gap_ms: longest_gap(ack),
+            sound_machines: Share::of(&ack.all, &usage.sound),
+            calm_seconds: Share::of(&ack.all, &usage.calm),
+            first_minute: minute(&|second| second < length),
+            last_minute: minute(&|second| second >= seconds - length),
             visible_p50_ms: visible.all.ms(0.5),
             visible_p99_ms: visible.all.ms(0.99),
             visible_max_ms: visible.all.ms(1.0),
@@ -107,7 +141,7 @@ impl Report {
             backlog_grows: tally.unsent > 0
                 || grows(ack, load.seconds, 5.0)
                 || grows(visible, load.seconds, 50.0)
-                || piles_up(visible, load.seconds as usize),
+                || piles_up(visible, seconds),
             drain_s: rounded(tally.drain.as_secs_f64()),
             acked: tally.acked,
             unsent: tally.unsent,
@@ -243,11 +277,21 @@ impl fmt::Display for Report {
         )?;
         let Self { ack_p50_ms: p50, ack_p99_ms: p99, ack_max_ms: worst, .. } = self;
         writeln!(f, "ack         p50 {p50:.1} ms, p99 {p99:.1} ms, worst {worst:.1} ms")?;
+        for (name, Share { percent, ack_p99_ms }) in
+            [("on sound machines", self.sound_machines), ("in calm seconds", self.calm_seconds)]
+        {
+            writeln!(f, "            p99 {ack_p99_ms:.1} ms {name}, which had {percent:.0}% of the writes")?;
+        }
         let Self { visible_p50_ms: p50, visible_p99_ms: p99, visible_max_ms: worst, sampled, .. } = self;
         writeln!(
             f,
             "visible     p50 {p50:.0} ms, p99 {p99:.0} ms, worst {worst:.0} ms, of {sampled} sampled"
         )?;
+        for (name, Minute { ack_p99_ms, visible_p99_ms }) in
+            [("at first", self.first_minute), ("at last", self.last_minute)]
+        {
+            writeln!(f, "{name:12}ack p99 {ack_p99_ms:.1} ms, visible p99 {visible_p99_ms:.0} ms")?;
+        }
         writeln!(
             f,
             "afterwards  drained in {drain_s:.2} s; {verified} verified, {wrong} wrong, {errors} errors"
@@ -295,8 +339,11 @@ mod tests {
         tally.visible.record(Duration::ZERO, Duration::ZERO, Duration::ZERO);
         tally.found_at(0).verified = verified;
         tally.usage.machines = vec![Machine::default(); machines];
-        let (load, sites) =
-            (Load { verify, ..Load::new(1, 10, seconds) }, vec![SiteParts { name: "a".into(), parts: 1 }]);
+        report_of(tally, Load { verify, ..Load::new(1, 10, seconds) })
+    }
+
+    fn report_of(tally: Tally, load: Load) -> Report {
+        let sites = vec![SiteParts { name: "a".into(), parts: 1 }];
         Report::new(
             Outcome { plan: Plan { run: "r".into(), load, sites }, parts: vec![0], processes: 1, tally },
             None,
@@ -315,6 +362,16 @@ mod tests {
         let overload = waits([0.6, 2.0, 4.0, 5.5, 5.0, 4.5, 4.0, 3.5]);
         assert!(!grows(&overload, 8, 50.0) && piles_up(&overload, 8));
         assert!(!piles_up(&waits([0.9; 8]), 8) && !piles_up(&waits([2.0; 8]), 8));
+    }
+
+    #[test]
+    fn the_first_and_last_minutes_leave_out_the_middle() {
+        let mut tally = Tally::default();
+        for (second, ms) in [(59, 10), (60, 900), (109, 900), (110, 20), (171, 40)] {
+            tally.ack.record(Duration::from_secs(second), Duration::from_millis(ms), Duration::ZERO);
+        }
+        let Report { first_minute, last_minute, .. } = report_of(tally, Load::new(1, 10, 170));
+        assert_eq!([first_minute, last_minute].map(|it| (it.ack_p99_ms / 10.0).round()), [1.0, 4.0]);
     }
 
     #[test]

@@ -51,7 +51,7 @@ impl Bare {
             async { tokio::join!(Usage::measure(clock, window, &[], None), Whole::measure(clock, window)) };
         let ((plan, mut tally), (usage, whole)) =
             tokio::try_join!(async { running.await? }, async { Ok(measuring.await) })?;
-        tally.usage = usage.on_machine(part, whole?, &tally.ack.all);
+        tally.on_machine(part, usage, whole?);
         Ok(Outcome { plan, parts: vec![part], processes: 1, tally })
     }
 
@@ -91,6 +91,7 @@ impl Bare {
                 Author::new(plan, self.part, clock, self.batch_gap).run(&self.dir, partners, keepers)?;
             holders.into_iter().try_for_each(outcome)?;
             tally.drain = clock.now().saturating_sub(plan.window());
+            tally.ends.read_s = clock.now().as_secs_f64();
             Ok(tally)
         })
     }
