@@ -23,7 +23,6 @@ const EVERY: Duration = ms(2000);
 /// One writer in this many goes each time.
 const ONE_IN: usize = 4;
 const SLOW_SEAL: Duration = ms(10);
-const CHOICES: usize = 3;
 /// A node has recovered once it has been sound for this long.
 const RECOVERY: Duration = ms(5000);
 const LOOK_EVERY: Duration = ms(100);
@@ -82,12 +81,10 @@ impl Referrals {
     }
 }
 
-/// The cutter moves copies to the nodes that have room, so those with the most are the strongest.
+/// Any sound node will do. Sending them to the one that seems strongest would swamp it.
 fn refer(cx: &mut Context, conn: ConnId, others: &[NodeId]) -> Option<ConnId> {
-    let choices: Vec<_> = (0..CHOICES).filter_map(|_| cx.pick(others)).collect();
-    let copies =
-        |node: &NodeId| cx.directory().listings().get(node).map_or(0, |listing| listing.duties.len());
-    send_to(cx, conn, choices.into_iter().max_by_key(copies)?)
+    let node = cx.pick(others)?;
+    send_to(cx, conn, node)
 }
 
 fn send_to(cx: &mut Context, conn: ConnId, node: NodeId) -> Option<ConnId> {

@@ -1,5 +1,6 @@
 //! How late a lane at the peak rate shows at a far site when nodes fail or work moves, with TCP's costs.
 
+mod cascade;
 mod starved;
 
 use std::cell::RefCell;

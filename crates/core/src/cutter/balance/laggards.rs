@@ -22,7 +22,6 @@ const LASTING: Duration = ms(500);
 pub struct Laggards(Spells);
 
 impl Laggards {
-    /// The slowest comes first.
     pub fn find(&mut self, cx: &Context, roster: &Roster) -> Vec<NodeId> {
         let mut seals: Vec<_> = roster.reports().filter_map(|(node, it)| Some((it.seal?, node))).collect();
         seals.sort_unstable_by_key(|&it| Reverse(it));

@@ -2,27 +2,32 @@
 //!
 //! Machines differ in speed, in disk and in what else they run. Copies of lanes leave at once. Index
 //! replicas leave a machine that stays strained, and sessions one that stays slow. One that is swamped
-//! loses all its copies together, and its sessions if that does not help. One that lags loses its sessions, and its
+//! loses several copies together, and its sessions if that does not help. One that lags loses its sessions, and its
 //! copies too if it holds up a lane.
+//!
+//! Moving work makes it no less. So only a fifth of a site is relieved at once, and the rest share that work evenly.
 
 mod copies;
 mod laggards;
 mod late_lanes;
+mod relief;
 mod replicas;
 mod strain;
+mod writers;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::{Cut, LaneId, NodeId};
 use plait_protocol::{Now, ms};
 
-use self::copies::Shed;
-use self::laggards::Laggards;
+use self::copies::{Duties, Shed};
 use self::late_lanes::LateLanes;
+use self::relief::Relief;
 use self::replicas::Replicas;
 use self::strain::Strain;
+use self::writers::Writers;
 use super::roster::Roster;
 use super::sites::Sites;
 use crate::state::context::Context;
@@ -35,20 +40,14 @@ const LOOK_EVERY: Duration = ms(100);
 const RECOVERY: Duration = ms(800);
 /// By then the cutter's own directory shows the last moves.
 const SHOWN_AFTER: Duration = ms(300);
-/// A node that has lost all its copies looks idle. It takes none for this long.
-const EMPTIED_FOR: Duration = ms(30_000);
 /// Each move of a copy leaves a range in the directory for good. So a site makes this many for each node,
-/// and then one more for each in this time. A node that is slow or short of space can always shed.
+/// and then one more for each in this time. A node that is slow or fuller than others can always shed.
 const MOVES: (f64, Duration) = (3.0, ms(600_000));
 
-/// A node without writers may only seem sound. So each time that it loses them again, they stay away this much longer.
-const RELAPSE: Duration = ms(30_000);
-/// That is forgotten once it has kept them for this long.
-const RELAPSES_LAST: Duration = ms(120_000);
-/// A node that lags is avoided for this long at least, so that those who take its writers know to send them back.
-const LAGGARDS_REST: Duration = ms(2000);
-/// That stops once one node in this many is avoided.
-const AVOIDED_ONE_IN: usize = 4;
+/// How many of a site's nodes may be emptied of copies at once, and how many may be without their writers.
+fn most_relieved(nodes: usize) -> usize {
+    nodes.div_ceil(5)
+}
 
 /// How long trouble must last to count as lasting. By then a node has shed its usual five copies.
 fn patience(cx: &Context) -> Duration {
@@ -69,27 +68,27 @@ impl Spells {
     }
 }
 
-/// Until when a node is avoided, and how long it stays so after its trouble.
-struct Avoidance {
-    until: Now,
-    hold: Duration,
-}
-
 #[derive(Default)]
 pub struct Balancer {
-    avoided: BTreeMap<NodeId, Avoidance>,
     steps: Every,
     replicas: Replicas,
+    writers: Writers,
+    relief: Relief,
     slow: Spells,
     looks: Every,
     swamped: Spells,
-    laggards: Laggards,
     /// The moves of copies that are not yet forgotten.
     moves: f64,
     moved_at: Now,
     late_lanes: LateLanes,
-    /// When each node last had to shed all its copies.
-    emptied: BTreeMap<NodeId, Now>,
+}
+
+/// The more strained of the two nodes that copy a late lane.
+struct Culprit<'a> {
+    strain: &'a Strain,
+    author: NodeId,
+    /// It shows other signs of trouble too.
+    is_suspect: bool,
 }
 
 impl Balancer {
@@ -107,11 +106,13 @@ impl Balancer {
         if cx.now() >= self.moved_at + SHOWN_AFTER {
             self.move_work(cx, roster, &nodes);
         }
-        self.shun(cx, roster, &nodes);
+        self.writers.step(cx, roster, &nodes, |node| {
+            self.slow.has_lasted(cx.now(), node, patience(cx))
+                || self.swamped.has_lasted(cx.now(), node, RECOVERY)
+        });
     }
 
-    /// The more strained of the two nodes that copy each late lane, and what it sheds.
-    fn culprits<'a>(&self, cx: &Context, nodes: &'a [Strain]) -> impl Iterator<Item = (&'a Strain, Shed)> {
+    fn culprits<'a>(&self, cx: &Context, nodes: &'a [Strain]) -> impl Iterator<Item = Culprit<'a>> {
         self.late_lanes.late.iter().filter(|late| late.is_overdue).filter_map(|late| {
             let author = late.lane.author();
             let primary = cx.primary_for(author)?;
@@ -121,12 +122,10 @@ impl Balancer {
             let is_suspect =
                 |it: &Strain| (is_shared && it.stands_out(nodes)) || cx.directory().is_avoided(it.node);
             let both = nodes.iter().filter(|it| it.node == primary || Some(it.node) == partner);
-            let culprit = both.max_by_key(|it| (is_suspect(it), it.percent, it.node == primary))?;
-            match is_suspect(culprit) {
-                true => Some((culprit, Shed::All)),
-                false => (is_shared && late.falls_behind && !cx.directory().is_slow(author))
-                    .then_some((culprit, Shed::For(author))),
-            }
+            let strain = both.max_by_key(|it| (is_suspect(it), it.percent, it.node == primary))?;
+            let is_outrun = is_shared && late.falls_behind && !cx.directory().is_slow(author);
+            Some(Culprit { strain, author, is_suspect: is_suspect(strain) })
+                .filter(|it| it.is_suspect || is_outrun)
         })
     }
 
@@ -137,55 +136,35 @@ impl Balancer {
             self.moves = (self.moves - nodes.len() as f64 * EVERY.div_duration_f64(MOVES.1)).max(0.0);
             self.replicas.step(cx, roster, nodes);
             self.slow.observe(cx.now(), nodes.iter().filter(|it| it.is_slow()).map(|it| it.node));
-            self.emptied.retain(|_, at| cx.now() < *at + EMPTIED_FOR);
         }
         let may_move = self.moves < MOVES.0 * nodes.len().max(10) as f64;
-        let swamped = nodes.iter().filter(|it| it.is_swamped);
-        let mut sheds: Vec<_> = swamped.map(|it| (it, Shed::All)).collect();
-        sheds.extend(self.culprits(cx, nodes).filter(|&(_, shed)| shed == Shed::All || may_move));
-        let emptied = sheds.iter().filter(|(_, shed)| *shed == Shed::All);
-        self.emptied.extend(emptied.map(|(it, _)| (it.node, cx.now())));
-        let is_strained = |it: &&Strain| {
-            is_due && (may_move || it.is_in_trouble()) && nodes.last().is_some_and(|to| it.is_well_above(to))
-        };
-        sheds.extend(nodes.iter().filter(is_strained).map(|it| (it, Shed::One)));
-        if sheds.is_empty() {
+        let culprits: Vec<_> = self.culprits(cx, nodes).filter(|it| it.is_suspect || may_move).collect();
+        if !is_due && culprits.is_empty() && !nodes.iter().any(|it| it.is_swamped) {
             return;
         }
+        let duties = Duties::new(cx, nodes.len());
+        let mut sheds: Vec<_> = culprits.iter().map(|it| (it.strain, Shed::For(it.author))).collect();
+        let is_suspect = |node| culprits.iter().any(|it| it.is_suspect && it.strain.node == node);
+        self.relief.expire(cx.now());
+        for strain in nodes.iter().filter(|it| it.is_swamped || is_suspect(it.node)) {
+            sheds.extend(self.relief.grant(cx.now(), strain.node, &duties).map(|shed| (strain, shed)));
+        }
+        for strain in nodes.iter().filter(|_| is_due) {
+            let is_strained = nodes.last().is_some_and(|to| strain.is_well_above(to));
+            if duties.overfill(strain) {
+                sheds.push((strain, Shed::ForSpace));
+            } else if is_strained && (may_move || strain.is_in_trouble()) {
+                sheds.push((strain, Shed::One));
+            }
+        }
         let may_take = |it: &Strain| {
-            !it.is_in_trouble() && !cx.directory().is_avoided(it.node) && !self.emptied.contains_key(&it.node)
+            !it.is_in_trouble() && !cx.directory().is_avoided(it.node) && !self.relief.is_resting(it.node)
         };
-        if let moved @ 1.. = copies::step(cx, roster, nodes, &sheds, may_take) {
-            tracing::debug!(?sheds, late = ?self.late_lanes.late, moved, "moved copies");
-            (self.moves, self.moved_at) = (self.moves + moved as f64, cx.now());
+        let moved = duties.shed(cx, roster, nodes, &sheds, may_take);
+        if !moved.is_empty() {
+            tracing::debug!(?moved, late = self.late_lanes.late.len(), "moved copies");
+            let counted = moved.iter().filter(|(_, shed)| *shed != Shed::ForSpace).count();
+            (self.moves, self.moved_at) = (self.moves + counted as f64, cx.now());
         }
-    }
-
-    fn shun(&mut self, cx: &Context, roster: &mut Roster, nodes: &[Strain]) {
-        let is_listed = |&node: &NodeId| roster.listing(node).is_some_and(|listing| listing.avoided);
-        let listed: BTreeSet<_> = cx.members().filter(is_listed).collect();
-        let room = cx.members().count().div_ceil(AVOIDED_ONE_IN).saturating_sub(listed.len());
-        let (mut laggards, new): (Vec<_>, _) =
-            self.laggards.find(cx, roster).into_iter().partition(is_listed);
-        laggards.extend(new.into_iter().take(room));
-        // A machine that is more strained without its writers than others are with theirs has not recovered.
-        let strained = nodes.iter().filter(|it| room > 0 && it.stands_out(nodes));
-        laggards.extend(strained.map(|it| it.node).filter(|node| listed.contains(node)));
-        for node in cx.members() {
-            let (lags, was_avoided) = (laggards.contains(&node), listed.contains(&node));
-            let is_in_trouble = self.slow.has_lasted(cx.now(), node, patience(cx))
-                || self.swamped.has_lasted(cx.now(), node, RECOVERY);
-            if lags || is_in_trouble {
-                let more = if was_avoided { Duration::ZERO } else { RELAPSE };
-                let hold = self.avoided.get(&node).map_or(Duration::ZERO, |last| last.hold + more);
-                let until = cx.now() + if lags { hold.max(LAGGARDS_REST) } else { hold };
-                self.avoided.insert(node, Avoidance { until, hold });
-            }
-            if self.avoided.get(&node).is_some_and(|it| cx.now() <= it.until) != was_avoided {
-                tracing::debug!(%node, avoided = !was_avoided, "moved writers");
-                roster.set_avoided(node, !was_avoided);
-            }
-        }
-        self.avoided.retain(|_, it| cx.now() < it.until + RELAPSES_LAST);
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use plait_model::NodeId;
 use plait_protocol::ms;
-use plait_protocol::wire::round::Standing;
+use plait_protocol::wire::round::{Space, Standing};
 
 use crate::cutter::roster::Roster;
 use crate::state::context::Context;
@@ -18,6 +18,10 @@ const GAP: u8 = 20;
 const OVERLOADED: u8 = 90;
 /// A node's delay may be this much over the usual, and mean nothing.
 const NEGLIGIBLE: Duration = ms(5);
+/// A node has room for one copy less with each such part of its disk that it has used beyond the usual share.
+const OVERFULL_ONE_IN: u64 = 64;
+/// Fewer bytes than this are not worth a move, however small the disk is.
+const OVERFULL_LEAST: u64 = 128 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Strain {
@@ -30,6 +34,8 @@ pub struct Strain {
     /// One and a half times the percentage by which its free space falls short of the usual. So an idle
     /// machine that has taken much work sheds it to busy ones before its disk is full.
     shortage: u8,
+    /// By how many steps its disk is fuller than the usual.
+    pub overfull: usize,
     /// It is slow, and not just now and then.
     pub is_swamped: bool,
 }
@@ -63,6 +69,16 @@ fn shortfall(part: u128, whole: u128) -> u8 {
     100 - (100 * part.min(whole)).checked_div(whole).unwrap_or(100) as u8
 }
 
+/// In millionths.
+fn share_used(space: Space) -> u64 {
+    (1e6 * space.total.saturating_sub(space.free) as f64 / space.total as f64) as u64
+}
+
+fn overfull(space: Space, usual_share: u64) -> usize {
+    let excess = share_used(space).saturating_sub(usual_share) as f64 / 1e6 * space.total as f64;
+    (excess as u64 / (space.total / OVERFULL_ONE_IN).max(OVERFULL_LEAST)) as usize
+}
+
 fn sorted<T: Ord>(values: impl Iterator<Item = T>) -> Vec<T> {
     let mut values: Vec<_> = values.collect();
     values.sort_unstable();
@@ -74,6 +90,7 @@ pub fn ranking(cx: &Context, roster: &Roster) -> Vec<Strain> {
     let fit = |&(node, _): &_| cx.is_active(node) && cx.directory().standing(node) == Standing::Fit;
     let reports = roster.reports().filter(fit);
     let free = sorted(reports.clone().map(|(_, report)| report.space.free));
+    let used = sorted(reports.clone().map(|(_, report)| share_used(report.space)));
     let delays = sorted(reports.clone().map(|(_, report)| report.delay));
     let strains = reports.map(|(node, report)| {
         // Of two, the better is the usual.
@@ -82,7 +99,9 @@ pub fn ranking(cx: &Context, roster: &Roster) -> Vec<Strain> {
         let short = shortfall(report.space.free.into(), usual_free.into());
         let shortage = short + short / 2;
         let percent = report.busy.unwrap_or(0).max(shortage) + slowness;
-        Strain { node, percent, slowness, shortage, is_swamped: report.is_swamped && slowness >= STRAINED }
+        let (overfull, is_swamped) =
+            (overfull(report.space, used[used.len() / 2]), report.is_swamped && slowness >= STRAINED);
+        Strain { node, percent, slowness, shortage, overfull, is_swamped }
     });
     let mut strains: Vec<_> = strains.collect();
     strains.sort_by_key(|strain| Reverse(strain.percent));
