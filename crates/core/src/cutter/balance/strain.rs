@@ -18,8 +18,9 @@ const GAP: u8 = 20;
 const OVERLOADED: u8 = 90;
 /// A node's delay may be this much over the usual, and mean nothing.
 const NEGLIGIBLE: Duration = ms(5);
-/// A node has room for one copy less with each such part of its disk that it has used beyond the usual share.
-const OVERFULL_ONE_IN: u64 = 64;
+/// A node has room for one copy less with each such part of the usual free space by which it is fuller than
+/// the usual. A disk's size would not do, since much of that may be out of reach.
+const OVERFULL_ONE_IN: u64 = 32;
 /// Fewer bytes than this are not worth a move, however small the disk is.
 const OVERFULL_LEAST: u64 = 128 << 20;
 
@@ -74,9 +75,9 @@ fn share_used(space: Space) -> u64 {
     (1e6 * space.total.saturating_sub(space.free) as f64 / space.total as f64) as u64
 }
 
-fn overfull(space: Space, usual_share: u64) -> usize {
+fn overfull(space: Space, usual_share: u64, usual_free: u64) -> usize {
     let excess = share_used(space).saturating_sub(usual_share) as f64 / 1e6 * space.total as f64;
-    (excess as u64 / (space.total / OVERFULL_ONE_IN).max(OVERFULL_LEAST)) as usize
+    (excess as u64 / (usual_free / OVERFULL_ONE_IN).max(OVERFULL_LEAST)) as usize
 }
 
 fn sorted<T: Ord>(values: impl Iterator<Item = T>) -> Vec<T> {
@@ -99,8 +100,10 @@ pub fn ranking(cx: &Context, roster: &Roster) -> Vec<Strain> {
         let short = shortfall(report.space.free.into(), usual_free.into());
         let shortage = short + short / 2;
         let percent = report.busy.unwrap_or(0).max(shortage) + slowness;
-        let (overfull, is_swamped) =
-            (overfull(report.space, used[used.len() / 2]), report.is_swamped && slowness >= STRAINED);
+        let (overfull, is_swamped) = (
+            overfull(report.space, used[used.len() / 2], usual_free),
+            report.is_swamped && slowness >= STRAINED,
+        );
         Strain { node, percent, slowness, shortage, overfull, is_swamped }
     });
     let mut strains: Vec<_> = strains.collect();
