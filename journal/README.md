@@ -104,6 +104,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The claims that no fix exists, and attempts to refute them](no-fix.md)
 - [The console](console.md)
 - [The cutter moves work off strained machines](balancing.md)
+- [A balancer that cannot run away](balancer-caps.md)
 - [The emulated WAN is a relay](emulated-wan.md)
 - [The faults that were known in 0.12.0, and where each stands](known-faults.md)
 - [The floor: a barrier in place of pins](floor.md)

@@ -64,7 +64,7 @@ to try.
 ## The rules and their thresholds
 
 A site's slowest machine would set its percentiles, so the cutter moves work off it. There is nothing to configure.
-[Later rules](starved-machines.md) cover a machine that is slow without stalling.
+[Later rules](starved-machines.md) cover a machine that is slow without stalling. [Caps](balancer-caps.md) now limit all of them.
 
 ### Strain
 

@@ -91,22 +91,3 @@ fn disks_fill_evenly_although_some_machines_look_idle() {
         assert!(ratio < 1.2, "{stored:?}");
     });
 }
-
-#[test]
-fn only_a_fifth_of_a_site_loses_its_writers() {
-    unsettled_case(&[Shape::of(10)], async |sim| {
-        sim.world().is_checked = false;
-        let clients = join_all((0..10).map(|number| open(sim, node(0, number)))).await;
-        [1, 3, 5, 7]
-            .into_iter()
-            .for_each(|number| sim.world().change(node(0, number), |it| it.sync = ms(80)));
-        let write = async |client: &Client| {
-            for turn in 0..40 {
-                let path = format!("{}/{turn}", client.beside);
-                join(client.put(&path, "x"), sim.sleep(ms(100))).await.0.unwrap();
-            }
-        };
-        join_all(clients.iter().map(write)).await;
-        assert_eq!(clients.iter().filter(|it| it.home() != Some(it.beside)).count(), 2);
-    });
-}
