@@ -96,8 +96,7 @@ class Session(Reading, Historical):
         """It looks again at a directory that is there, since another session may just have removed that."""
         if not (place := self._place(path, "directory")).stat or self._link.cut:
             return place
-        with contextlib.suppress(DeniedError):  # A reader may make sure of a directory too.
-            self._link.connection().await_returned()
+        self._link.connection().await_present([_args.path(path)])
         return self._place(path, "directory")
 
     def _new_place(self, path: Path) -> Place:

@@ -225,12 +225,6 @@ impl Session {
     /// nodes that is down, so they may lack a write from before those went.
     pub async fn await_tree(&self, top: &Path) -> Result<()> {
         self.port().drain(self.1.timeout).await?;
-        self.await_acknowledged(top).await
-    }
-
-    /// Likewise, but it does not wait for the session's own writes that are under way. Plain writes tell no voter, so this
-    /// comes before the claim of a name that must be new.
-    pub(crate) async fn await_acknowledged(&self, top: &Path) -> Result<()> {
         let key = LockKey::new(LockKind::Tree, top);
         self.call(Call::Lock(LockCall::Look(key, Tellers::NotEarly))).await.map(drop)
     }

@@ -2,7 +2,10 @@
 //!
 //! The question goes beside the call's first look, which is made again only if the answer brings a later cut.
 
-use plait_model::{CutName, Path};
+use std::collections::BTreeSet;
+
+use plait_model::path::ancestors;
+use plait_model::{CutName, Kind, Path};
 use plait_protocol::wire::client::Call;
 use plait_protocol::wire::unpublished::MOST_PATHS;
 
@@ -16,6 +19,28 @@ impl Session {
     pub async fn await_returned(&self, paths: &[Path]) -> Result<CutName> {
         let paths = if paths.len() > MOST_PATHS { vec![Path::default()] } else { paths.to_vec() };
         self.call(Call::Returned(paths)).await?.mark.ok_or_else(unexpected)
+    }
+
+    /// Likewise for names that may lead through symbolic links. A link's target may be anywhere.
+    pub async fn await_present(&self, names: &[Path]) -> Result<()> {
+        if self.is_snapshot() {
+            return Ok(());
+        } else if names.len() <= MOST_PATHS && !names.iter().any(Path::is_root) {
+            let steps = names.iter().flat_map(|name| ancestors(name.as_bytes()).chain([name.as_bytes()]));
+            let steps = &steps.collect::<BTreeSet<_>>();
+            let look = |view: Reader| async move { view.stat_many(steps.iter().copied()).await };
+            if !self
+                .look_at_present(names, look)
+                .await?
+                .0?
+                .iter()
+                .flatten()
+                .any(|it| it.kind == Kind::Symlink)
+            {
+                return Ok(());
+            }
+        }
+        self.await_returned(&[Path::default()]).await.map(drop)
     }
 
     /// Makes later views have the session's writes that are under way, whichever caller has made them.

@@ -486,13 +486,8 @@ impl Session {
         self.call(read_call(At::Latest, Read::Nothing, early, None)).await.map(drop)
     }
 
-    /// A `read` that shows all that the site has published. It goes beside the refresh, and again if that finds a newer cut.
-    pub async fn refreshed<F: Future>(&self, read: impl Fn() -> F) -> Result<F::Output> {
-        self.read_beside(self.refresh(), read).await
-    }
-
     /// Makes `read` beside a call that may move the session to a newer cut, and again if it has moved.
-    pub(crate) async fn read_beside<F: Future>(
+    pub async fn read_beside<F: Future>(
         &self,
         moving: impl Future<Output = Result<()>>,
         read: impl Fn() -> F,

@@ -127,6 +127,7 @@ impl Session {
 
     /// Unless `only_shown`, it has all that [were written](Self::was_written).
     pub async fn containers_in_its_zone(&self, only_shown: bool) -> Result<BTreeSet<Container>> {
+        self.await_returned(&[]).await?;
         match self.latest().ask(Read::Containers { only_shown }).await? {
             Value::Containers(all) => Ok(all.into_iter().collect()),
             _ => Err(unexpected()),

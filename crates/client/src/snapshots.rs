@@ -12,7 +12,7 @@ use crate::port::{Machine, unexpected};
 use crate::{Reader, Result, Session};
 
 impl Session {
-    /// Names the site's present cut, with all that the session has written and seen in it.
+    /// Names the site's present cut, with every write that has returned there, and all that the session has seen.
     /// No data is read or copied.
     ///
     /// If another session gives the same name before either sees the other's, both snapshots stay, and each
@@ -25,7 +25,7 @@ impl Session {
             self.token().await?;
         }
         self.publish().await?;
-        self.refresh().await?;
+        self.await_returned(&[Path::default()]).await?;
         if !self.snapshots_named(Some(name)).await?.is_empty() {
             return Err(Error::SnapshotExists(self.describe(name)));
         }

@@ -76,6 +76,11 @@ fn write(how: Option<How>) -> Write {
     }
 }
 
+/// The call that follows refuses a bad name in its own words.
+pub fn name_or_root(name: &[u8]) -> Path {
+    Path::dir(name).unwrap_or_default()
+}
+
 /// Queues a write. Python's bytes are copied a block at a time, as there is room for them.
 async fn start(session: &Session, path: &[u8], write: Write, data: &[u8]) -> Result<Pending, Error> {
     if data.len() <= limits::BLOCK {
@@ -281,11 +286,6 @@ impl Connection {
         })
     }
 
-    /// Makes later views have the writes that have returned at the site.
-    fn await_returned(&self, py: Python<'_>) -> PyResult<()> {
-        block(py, self.0.get(py)?.await_tree(&Path::default()))
-    }
-
     fn truncate(&self, py: Python<'_>, path: &[u8], size: u64) -> PyResult<()> {
         let session = self.0.get(py)?;
         let truncate = |place: plait_client::Place| session.truncate(place.path, size);
@@ -375,8 +375,10 @@ impl Connection {
         Ok(block(py, self.0.get(py)?.site_token(duration(timeout)))?.to_string())
     }
 
-    fn refresh(&self, py: Python<'_>) -> PyResult<()> {
-        block(py, self.0.get(py)?.refresh())
+    /// Makes later views have the writes that have returned at the site, wherever these names lead.
+    fn await_present(&self, py: Python<'_>, names: Vec<Bound<'_, PyBytes>>) -> PyResult<()> {
+        let names = Vec::from_iter(names.iter().map(|name| name_or_root(name.as_bytes())));
+        block(py, self.0.get(py)?.await_present(&names))
     }
 
     fn await_abandoned(&self, py: Python<'_>) -> PyResult<()> {
@@ -415,9 +417,10 @@ impl Connection {
         Ok(Reader::new(view?))
     }
 
-    fn refreshed_view(&self, py: Python<'_>) -> PyResult<Reader> {
-        let session = self.0.get(py)?;
-        block(py, async { session.refreshed(|| session.view()).await? }).map(Reader::new)
+    fn present_view(&self, py: Python<'_>, name: &[u8]) -> PyResult<Reader> {
+        let (session, names) = (self.0.get(py)?, [name_or_root(name)]);
+        block(py, async { session.read_beside(session.await_present(&names), || session.view()).await? })
+            .map(Reader::new)
     }
 
     fn create_snapshot(&self, py: Python<'_>, name: &str) -> PyResult<SnapshotFields> {

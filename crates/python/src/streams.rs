@@ -172,9 +172,11 @@ impl Upload {
         refreshes: bool,
     ) -> PyResult<(Self, Bound<'py, PyBytes>)> {
         let session = connection.session(py)?.clone();
-        let look = || session.place(name, Purpose::File);
-        let path =
-            block(py, async { if refreshes { session.refreshed(look).await? } else { look().await } })?.path;
+        let (look, own) = (|| session.place(name, Purpose::File), crate::connection::name_or_root(name));
+        let path = block(py, async {
+            if refreshes { session.at_present(&own, look).await? } else { look().await }
+        })?
+        .path;
         let shown = PyBytes::new(py, path.as_bytes());
         Ok((Self::new(&session, path, attrs.into(), Occupant::Narrow), shown))
     }

@@ -177,7 +177,13 @@ impl<'a> Bucket<'a> {
 
     /// For a request that has had a fresh view.
     pub async fn exists(&self) -> Result<bool> {
-        self.exists_given(&self.reader.latest(), self.has_tombstone().await?).await
+        let look = async || self.exists_given(&self.reader.latest(), self.has_tombstone().await?).await;
+        if look().await? {
+            return Ok(true);
+        }
+        // Its first object may have any key.
+        self.reader.fresh_below(&Path::default()).await?;
+        look().await
     }
 
     pub async fn has_tombstone(&self) -> Result<bool> {
@@ -199,7 +205,7 @@ impl<'a> Bucket<'a> {
 
     /// A fresh view, if the bucket exists.
     pub async fn existing(&self) -> Result<Reader> {
-        let reader = self.reader.fresh().await?;
+        let reader = self.reader.fresh(&tombstone()).await?;
         if self.exists().await? { Ok(reader) } else { Err(self.absent()) }
     }
 

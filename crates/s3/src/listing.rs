@@ -32,6 +32,11 @@ pub struct Query<'a> {
 }
 
 impl Query<'_> {
+    /// The directory that has all keys with the prefix, if there can be any.
+    pub fn dir(&self) -> Option<Path> {
+        self.prefix.rsplit_once('/').map_or(Some(Path::default()), |(dir, _)| Path::file(dir).ok())
+    }
+
     /// The common prefix that stands for a key which starts with the query's prefix.
     pub fn group<'k>(&self, key: &'k str) -> Option<&'k str> {
         let at = key[self.prefix.len()..].find(self.delimiter).filter(|_| !self.delimiter.is_empty())?;
@@ -49,8 +54,7 @@ pub struct Page {
 
 pub async fn page(reader: &Reader, query: &Query<'_>) -> Result<Page> {
     let mut page = Page::default();
-    let dir = query.prefix.rsplit_once('/').map_or(Ok(Path::default()), |(dir, _)| Path::file(dir));
-    let (Ok(dir), 1..) = (dir, query.most) else { return Ok(page) };
+    let (Some(dir), 1..) = (query.dir(), query.most) else { return Ok(page) };
     let mut keys = Walk::open(reader.fixed().await?, dir, query).await?;
     loop {
         let is_full = page.objects.len() + page.prefixes.len() == query.most;

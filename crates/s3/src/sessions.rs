@@ -35,7 +35,7 @@ pub type Seen = HashMap<Path, Stat>;
 /// A session that never writes, so it shows only what is published.
 pub struct ReadSession {
     session: Session,
-    refreshes: Batcher<(), ()>,
+    questions: Batcher<Path, ()>,
     was_written: AtomicBool,
 }
 
@@ -64,15 +64,21 @@ where
 
 impl From<Session> for ReadSession {
     fn from(session: Session) -> Self {
-        let refreshes = batched(&session, 1, |session, _| async move { session.refresh().await });
-        Self { session, refreshes, was_written: false.into() }
+        let questions =
+            batched(&session, 4, |session, keys| async move { session.await_present(&keys).await });
+        Self { session, questions, was_written: false.into() }
     }
 }
 
 impl ReadSession {
-    /// Its reads have all that the site had published when this was called.
-    pub async fn fresh(&self) -> Result<Reader> {
-        self.refreshes.call(()).await.map(|()| self.session.latest())
+    /// Its reads have all that the site had published when this was called, and every write at `path` that had returned.
+    pub async fn fresh(&self, path: &Path) -> Result<Reader> {
+        self.questions.call(path.clone()).await.map(|()| self.session.latest())
+    }
+
+    /// Likewise for all below `dir`. That often takes a later cut, for which no other request should wait.
+    pub async fn fresh_below(&self, dir: &Path) -> Result<Reader> {
+        self.session.await_present(std::slice::from_ref(dir)).await.map(|()| self.session.latest())
     }
 
     /// For a request that has had a fresh view already.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use plait_client::{Reader, Stat};
 use plait_model::access::Right;
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, tombstone};
 use crate::calls::containers;
 use crate::error::Result;
 use crate::sessions::Sessions;
@@ -35,7 +35,7 @@ pub async fn run(sessions: Arc<Sessions>, users: Users, abandon_after: Duration)
 }
 
 async fn sweep(bucket: &Bucket<'_>, abandon_after: Duration) -> Result<()> {
-    let reader = bucket.reader.fresh().await?;
+    let reader = bucket.reader.fresh(&tombstone()).await?;
     let mut ids = BTreeSet::new();
     for dir in [uploads_dir(), parts_dir()] {
         let entries = reader.list(dir, false)?.collect().await?;

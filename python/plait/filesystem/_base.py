@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, Self
 from fsspec import AbstractFileSystem
 from fsspec.utils import stringify_path
 
-from .. import _native
+from .. import _args, _native
 from .._reading import View
 from .._session import Session
 from ..errors import Error, UnavailableError
@@ -19,6 +19,9 @@ from ._sessions import DefaultConfig, Sessions, SharedSession
 
 BATCH = 256
 """So many small files of a copy are in memory at once."""
+
+_QUESTIONS = 3
+"""A call that has asked so often about names in a container asks about all of it."""
 
 
 class Pair(NamedTuple):
@@ -50,7 +53,8 @@ class Separator(str):
 class _Call:
     """A call that consists of many."""
 
-    refreshed: dict[str, SharedSession] = field(default_factory=dict)
+    fresh: dict[str, tuple[SharedSession, list[set[str]]]] = field(default_factory=dict)
+    """For each container, the paths of each question about the writes that had returned."""
     unsettled: SharedSession | None = None
     views: dict[str, View] | None = None
     """Those that all its reads use, if it reads one cut."""
@@ -96,19 +100,22 @@ class Base(AbstractFileSystem):
         """
         return self._sessions.on(container)
 
-    def _fresh(self, container: str) -> SharedSession:
-        """The session, whose views now have all that any process at the site has published."""
-        refreshed = self._call.refreshed if self._call else {}
-        if container not in refreshed:
-            session = self._sessions.on(container)
-            if not session._link.cut:
-                session._link.connection().refresh()
-            refreshed[container] = session
-        return refreshed[container]
+    def _fresh(self, container: str, *paths: str) -> SharedSession:
+        """The session, whose views now have every write that has returned at the site: to `paths`, if given."""
+        fresh = self._call.fresh if self._call else {}
+        if container not in fresh:
+            fresh[container] = self._sessions.on(container), []
+        session, questions = fresh[container]
+        known = set().union(*questions)
+        if "" not in known and (new := set(paths or [""]) - known):
+            new = new if len(questions) < _QUESTIONS else {""}
+            session._link.connection().await_present(_args.paths(new))
+            questions.append(new)
+        return session
 
     @contextlib.contextmanager
     def _as_one_call(self) -> Iterator[Self]:
-        """A stand-in that refreshes each container once, and publishes a run of writes to one at its end.
+        """A stand-in that asks about each name once, and publishes a run of writes to one at its end.
 
         Signal handlers and callbacks that run meanwhile never get hold of it, so their calls are whole.
         """
@@ -154,12 +161,12 @@ class Base(AbstractFileSystem):
             call.views[container] = self._new_view(container)
         return call.views[container]
 
-    def _view(self, container: str) -> contextlib.AbstractContextManager[View]:
+    def _view(self, container: str, *paths: str) -> contextlib.AbstractContextManager[View]:
         shared = self._shared_view(container)
-        return contextlib.nullcontext(shared) if shared else self._new_view(container)
+        return contextlib.nullcontext(shared) if shared else self._new_view(container, *paths)
 
-    def _new_view(self, container: str) -> View:
-        return self._fresh(container).view()._asking(self._call.asked if self._call else None)
+    def _new_view(self, container: str, *paths: str) -> View:
+        return self._fresh(container, *paths).view()._asking(self._call.asked if self._call else None)
 
     def _split(self, name: str) -> tuple[str, str]:
         name = self._strip_protocol(name)
@@ -168,11 +175,12 @@ class Base(AbstractFileSystem):
 
     def _locate(self, name: str) -> tuple[SharedSession, str]:
         container, path = self._split(name)
-        return self._fresh(container), path
+        return self._fresh(container, path), path
 
     def _grouped(self, names: Iterable[str]) -> dict[SharedSession, dict[str, str]]:
         """For each container's session, the path that each name has there."""
-        return {self._fresh(container): group for container, group in self._by_container(names).items()}
+        groups = self._by_container(names)
+        return {self._fresh(container, *group.values()): group for container, group in groups.items()}
 
     def _in_batches(self, remote: list[str], other: list[str]) -> Iterator[tuple[SharedSession, list[Pair]]]:
         """Runs of names in one container, each with its path there and its partner."""
@@ -180,9 +188,9 @@ class Base(AbstractFileSystem):
             Pair(name, *self._split(name), partner) for name, partner in zip(remote, other, strict=False)
         )
         for container, run in itertools.groupby(pairs, lambda pair: pair.container):
-            self._turn_to(self._fresh(container))
             while batch := list(itertools.islice(run, BATCH)):
-                yield self._fresh(container), batch
+                self._turn_to(session := self._fresh(container, *(pair.path for pair in batch)))
+                yield session, batch
 
     def _turn_to(self, session: SharedSession) -> None:
         """What the call has written to another container shows first, at every site."""

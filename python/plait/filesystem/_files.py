@@ -51,7 +51,7 @@ def _take_anew(
         container, path = fs._split(name)
         with (
             contextlib.suppress(ExpiredError),
-            fs._sessions.on(container)._refreshed_view(fs._timeout) as view,
+            fs._sessions.on(container)._present_view(path, fs._timeout) as view,
         ):
             return _take_at(view._asking(asked), path)
     session, path = fs._locate(name)

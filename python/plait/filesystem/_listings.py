@@ -40,7 +40,7 @@ class Listings(Base):
 
     def _stat(self, name: str, follow: bool) -> Stat:
         container, path = self._split(name)
-        return (self._shared_view(container) or self._fresh(container)).stat(path, follow_symlinks=follow)
+        return (self._shared_view(container) or self._fresh(container, path)).stat(path, follow_symlinks=follow)
 
     def _kind(self, name: str, follow: bool = True) -> str | None:
         try:
@@ -76,7 +76,7 @@ class Listings(Base):
     def _refuse_hidden(self, names: list[str]) -> None:
         """fsspec knows one thing for each name, so a copy would leave out a file with a directory's."""
         for container, group in self._by_container(names).items():
-            with self._view(container) as view:
+            with self._view(container, *group.values()) as view:
                 dirs = {}
                 for name, stat in zip(group, view.stat_many(group.values()), strict=True):
                     if stat and stat.is_symlink and self.isdir(name):
@@ -97,7 +97,7 @@ class Listings(Base):
         container, inner = self._split(path)
         # Dask adds `/_metadata` to a URL that may end in `/`.
         inner = re.sub("/+", "/", inner).removeprefix("/")
-        with self._view(container) as view:
+        with self._view(container, inner) as view:
             version = view.stat(inner, follow_symlinks=True), view._reader().identity(_args.path(inner))
         return hashlib.sha256(ascii(version).encode()).hexdigest()
 
@@ -107,7 +107,7 @@ class Listings(Base):
     def _below(self, path: str, recursive: bool, enters_links: bool = False) -> tuple[Info, list[Info]]:
         """Describes `path`, and what lies below it, at one cut."""
         (container, inner), name = self._split(path), self._strip_protocol(path)
-        with self._view(container) as view:
+        with self._view(container, inner) as view:
             top = view.stat(inner, follow_symlinks=True)
             below = list(_describe_all(view, top.path, name, recursive, enters_links)) if top.is_dir else []
         return describe(top, name), below

@@ -111,7 +111,7 @@ class Moves(Writes):
         # The plan depends on what has each name, and is made before any claim.
         names = [name for end in (path1, path2) for name in ([end] if is_one(end) else end)]
         for container in self._by_container(names):
-            self._sessions.on(container)._link.connection().await_returned()
+            self._sessions.on(container)._link.connection().await_present([b""])
         with self._as_one_call() as fs:
             ends = list(fs._ends(path1, path2))
             places = fs._places_of([name for end in ends for name in end[:2]])

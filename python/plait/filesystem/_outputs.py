@@ -66,12 +66,12 @@ class WriteFile(OutputFile, ReadsToo):
         container, path = fs._split(name)
         if mode.startswith("w") and path:
             is_part = fs._call is not None
-            self.session = fs._fresh(container) if is_part else fs._sessions.on(container)
+            self.session = fs._fresh(container, path) if is_part else fs._sessions.on(container)
             connection = self.session._link.connection()
             upload, found = _native.Upload.replacing(connection, _args.path(path), attrs, not is_part)
             self.place = decode(found)
             return upload
-        self.session = fs._fresh(container)
+        self.session = fs._fresh(container, path)
         if mode.startswith("x"):
             self.place = self.session._new_place(path).path
             return self.session._upload(self.place, attrs, "refuse")

@@ -73,7 +73,7 @@ class Reads(Listings):
             by_container[container].append((number, span and (_args.path(path), *_args.span(*span))))
         found: dict[int, bytes | Error] = {}
         for container, ranges in by_container.items():
-            with self._view(container) as view:
+            with self._view(container, *{self._split(paths[number])[1] for number, _ in ranges}) as view:
                 contents = iter(view._reader().get_ranges([plain for _, plain in ranges if plain]))
                 for number, plain in ranges:
                     content = next(contents) if plain else None
@@ -174,7 +174,7 @@ class Reads(Listings):
                     AbstractFileSystem.get_file(fs, rpath, target, callback, **options)
             else:
                 container, path = fs._split(rpath)
-                with fs._view(container) as view:
+                with fs._view(container, path) as view:
                     _download(view, path, None, lpath, callback)
                 if os.path.isdir(lpath):
                     fs._refuse_hidden([rpath])

@@ -46,11 +46,11 @@ class SharedSession(Session):
         except (NotFoundError, ExpiredError):
             return False
 
-    def _refreshed_view(self, timeout: float) -> View:
-        """A view with all that any process at the site has published."""
+    def _present_view(self, path: str, timeout: float) -> View:
+        """A view with every write to `path` that has returned at the site."""
         if self._link.cut:
             return self.view(None, timeout)
-        return self._view_of(self._link.connection().refreshed_view(), _args.seconds(timeout))
+        return self._view_of(self._link.connection().present_view(_args.path(path)), _args.seconds(timeout))
 
     def _open_append(self, path: str) -> tuple[str, Callable[[bytes], None], int]:
         """Where the name leads, a call that appends there, and the size. A missing file is created."""

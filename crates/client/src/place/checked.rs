@@ -20,7 +20,7 @@ pub(super) fn is_linked(place: &Place) -> bool {
 impl Session {
     /// Makes later views have the changes of name that have returned. A link may lead through any.
     pub(super) async fn await_names(&self) -> Result<()> {
-        if self.is_snapshot() { Ok(()) } else { self.await_acknowledged(&Path::default()).await }
+        self.await_present(&[Path::default()]).await
     }
 
     /// Looks again if the first look is refused, or finds something that `is_doubtful`.

@@ -22,7 +22,6 @@ impl Session {
             }
         };
         self.check_writable()?;
-        self.await_acknowledged(&Path::default()).await?;
         self.write_in_place((name, Purpose::Directory, Hold::Shared), make).await
     }
 

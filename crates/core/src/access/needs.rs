@@ -35,6 +35,7 @@ pub fn of_call(call: &Call) -> Need {
         Call::Lock(LockCall::ReadLease(
             LeaseCall::Take(_) | LeaseCall::GiveBack(_) | LeaseCall::Listen | LeaseCall::Confirm(_),
         )) => Need::Read,
+        Call::Returned(paths) if paths.iter().all(|path| path.is_root()) => Need::Nothing,
         Call::Usage
         | Call::Elsewhere
         | Call::Returned(_)

@@ -57,6 +57,8 @@ struct Client {
     session: Option<(SessionId, Container)>,
     /// For its first view.
     ticket: Option<Ticket>,
+    /// The site has been asked what that must have.
+    has_asked: bool,
     /// How many of its turns wait for votes.
     fenced: usize,
 }
@@ -141,7 +143,8 @@ impl Home {
     }
 
     pub fn connected(&mut self, conn: ConnId, principal: Principal) {
-        self.clients.insert(conn, Client { principal, session: None, ticket: None, fenced: 0 });
+        self.clients
+            .insert(conn, Client { principal, session: None, ticket: None, has_asked: false, fenced: 0 });
     }
 
     pub fn disconnected(&mut self, conn: ConnId) {
@@ -152,6 +155,7 @@ impl Home {
         self.locks.forget(conn);
         self.lost_sessions.forget(conn);
         self.leases.orphan(conn);
+        self.reads.unprepared.remove(&conn);
         self.cancel(caller::all_on(conn));
     }
 
@@ -235,7 +239,7 @@ impl Home {
                 false => self.cutter_calls.refuse_later(cx, caller, error),
             };
         }
-        let Some(Client { principal, session: Some((session, container)), ticket, .. }) =
+        let Some(Client { principal, session: Some((session, container)), ticket, has_asked, .. }) =
             self.clients.get_mut(&caller.0)
         else {
             return;
@@ -252,6 +256,10 @@ impl Home {
                     (At::Latest, Read::Nothing) => Some(voter.draw_ticket(cx)),
                     _ => basis.fresh.then(|| *ticket.get_or_insert_with(|| voter.draw_ticket(cx))),
                 };
+                if basis.fresh && !matches!(at, At::Pinned(_)) && !std::mem::replace(has_asked, true) {
+                    self.present.prepare_first_view(cx, voter, (caller.0, *session, container));
+                    self.reads.unprepared.insert(caller.0);
+                }
                 // The prepared floor may pass a reader's views, and then cannot make them whole again.
                 let whole = basis.whole || principal.credential.terms.right(container) == Some(Right::Read);
                 let basis = Basis { whole, ..basis };
@@ -364,9 +372,9 @@ impl Home {
             self.reads.begin(cx, voter, reading.into());
         }
         self.catch_ups.advance(cx, voter, &mut self.reads);
+        self.present.advance(cx, voter).into_iter().for_each(|conn| self.reads.prepared(conn));
         self.reads.advance(cx, voter, primaries);
         self.gatherings.advance(cx, voter);
-        self.present.advance(cx, voter);
         self.doubts.advance(cx, voter);
         self.cutter_calls.advance(cx, voter);
     }

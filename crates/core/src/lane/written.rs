@@ -12,6 +12,9 @@ const DEEPEST: usize = 16;
 /// A chunk with more counts for its whole container.
 const MOST_KEYS: usize = 1 << 14;
 
+/// Every write leaves it.
+pub const ANYWHERE: NameKey = 0;
+
 fn at(container: &Container, path: &[u8]) -> NameKey {
     !within(container, path)
 }
@@ -53,11 +56,13 @@ impl Written {
         }
     }
 
-    pub fn into_keys(self, is_coarse: bool) -> Vec<NameKey> {
+    pub fn into_keys(mut self, is_coarse: bool) -> Vec<NameKey> {
         match self.keys.len() {
-            1.. if is_coarse || self.keys.len() >= MOST_KEYS => vec![self.root, !self.root],
-            _ => self.keys,
+            0 => {}
+            count if is_coarse || count >= MOST_KEYS => self.keys = vec![self.root, !self.root, ANYWHERE],
+            _ => self.keys.push(ANYWHERE),
         }
+        self.keys
     }
 }
 

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::losses::Losses;
 use crate::early::EarlyCut;
-use crate::wire::client::{Basis, Response, Seq, ZoneChoice};
+use crate::wire::client::{Basis, Response, Seq, Value, ZoneChoice};
 
 /// Past this many logs, the pending dependencies give way to a whole cut.
 const COLLAPSE_AT: usize = 1024;
@@ -172,7 +172,8 @@ impl Past {
         self.reached_early(response.early.as_ref());
         if let Some(mark) = response.mark {
             let Basis { fresh, marks, own, .. } = &mut self.basis;
-            *fresh = false;
+            // A grant says nothing of other names.
+            *fresh &= matches!(response.value, Value::Lock(_));
             self.horizon.views += u64::from(!marks.contains(&mark));
             // The new cut covers all marks of its basis, but perhaps not those of calls made meanwhile.
             marks.retain(|old| {
@@ -334,7 +335,6 @@ impl<W> super::Session<W> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::client::Value;
 
     #[test]
     fn a_position_of_every_log_is_named_once_and_as_a_cut() {

@@ -170,7 +170,8 @@ impl Op {
 /// What a session's next view must cover, captured once for each call.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Basis {
-    /// The session has had no view yet, and needs one from a round begun after it opened.
+    /// The session has had no view yet, and needs one with all that the site had published, or
+    /// acknowledged in the container, when it opened.
     pub fresh: bool,
     /// The cuts that it has read at.
     pub marks: Vec<CutName>,
@@ -344,7 +345,7 @@ pub enum Call {
     GatherUnheld,
     /// Answered at a published cut with all that the site has shown, and with every write at, above or below these paths
     /// that it has acknowledged to another session, as far as the nodes that are up know. It does not wait for a log that
-    /// is held back for another site.
+    /// is held back for another site. Without paths, it is about all containers.
     Returned(Vec<Path>),
     /// What each node of a site holds.
     Inventory {

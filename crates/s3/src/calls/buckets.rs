@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use plait_client::Bytes;
+use plait_client::{Bytes, Path};
 use plait_model::Container;
 use plait_model::access::ANY_CONTAINER;
 use s3s::dto::{self, *};
@@ -23,7 +23,7 @@ const AT_ONCE: usize = 32;
 
 /// The containers that the user may read, in order.
 pub async fn containers(sessions: &Sessions, user: &User) -> Result<Vec<Container>> {
-    let reader = sessions.reading.get(user, ANY_CONTAINER).await?.fresh().await?;
+    let reader = sessions.reading.get(user, ANY_CONTAINER).await?.latest();
     Ok(reader.session().containers().await?.into_iter().collect())
 }
 
@@ -53,7 +53,7 @@ pub async fn list(
 
 async fn describe(sessions: &Sessions, user: Arc<User>, name: &Container) -> Result<Option<dto::Bucket>> {
     let bucket = Bucket::open(sessions, user, name.as_str()).await?;
-    bucket.reader.fresh().await?;
+    bucket.reader.fresh(&tombstone()).await?;
     // Clients need a date, and a container has none.
     let described =
         dto::Bucket { name: Some(name.to_string()), creation_date: Some(timestamp(0)), bucket_region: None };
@@ -69,7 +69,8 @@ pub async fn create(
     let is_plain = settings.bucket.is_none() && settings.location.is_none();
     ensure!(is_plain, NotImplemented, "directory buckets are not supported");
     let writer = bucket.writer(0).await?;
-    futures::try_join!(bucket.reader.fresh(), writer.catch_up())?;
+    let tombstone = tombstone();
+    futures::try_join!(bucket.reader.fresh(&tombstone), writer.catch_up())?;
     let is_new = !bucket.exists().await?;
     if is_new {
         let name = bucket.name.as_str();
@@ -78,7 +79,7 @@ pub async fn create(
     }
     if is_new || bucket.has_tombstone().await? {
         // In a new container this is the first record, and leaves no file.
-        writer.session.delete(tombstone()).await?;
+        writer.session.delete(tombstone).await?;
         writer.publish().await?;
     }
     flush_if_asked(&request.headers, &writer).await?;
@@ -97,6 +98,7 @@ pub async fn delete(
     request: S3Request<DeleteBucketInput>,
 ) -> Result<S3Response<DeleteBucketOutput>> {
     let writer = bucket.writer(0).await?;
+    bucket.reader.fresh_below(&Path::default()).await?;
     let (view, mut leftovers) = (bucket.existing().await?.fixed().await?, Vec::new());
     let mut listing = view.list("", true)?;
     while let Some(stat) = listing.next().await? {

@@ -44,7 +44,7 @@ impl Source {
         let find = |reader: Reader| async move {
             Self::at(bucket, key.clone(), reader.fixed().await?, headers).await
         };
-        bucket.reader.fresh().await?.whole(find).await
+        bucket.reader.fresh(&key.path).await?.whole(find).await
     }
 
     async fn at(bucket: &Bucket<'_>, key: Key, view: Reader, headers: &HeaderMap) -> Result<Self> {

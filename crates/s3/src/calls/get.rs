@@ -73,11 +73,11 @@ impl Wanted<'_> {
 
     /// One read, unless it takes the object's attributes to tell where the bytes begin.
     async fn open(&self, bucket: &Bucket<'_>) -> Result<Option<(Object, Chunks)>> {
-        bucket.reader.fresh().await?.whole(|reader| self.open_at(reader)).await
+        let Ok(key) = Key::parse(self.key) else { return bucket.existing().await.map(|_| None) };
+        bucket.reader.fresh(&key.path).await?.whole(|reader| self.open_at(reader, key.clone())).await
     }
 
-    async fn open_at(&self, reader: plait_client::Reader) -> Result<Option<(Object, Chunks)>> {
-        let Ok(key) = Key::parse(self.key) else { return Ok(None) };
+    async fn open_at(&self, reader: plait_client::Reader, key: Key) -> Result<Option<(Object, Chunks)>> {
         let is_plain = self.part.is_none() && !self.headers.contains_key(header::IF_RANGE);
         let (reader, offset, len) = match self.range {
             _ if !self.has_body => (reader, 0, Some(0)),
@@ -177,7 +177,8 @@ pub async fn tags(
     bucket: Bucket<'_>,
     request: S3Request<GetObjectTaggingInput>,
 ) -> Result<S3Response<GetObjectTaggingOutput>> {
-    match bucket::find(&bucket.reader.fresh().await?, &Key::parse(&request.input.key)?).await? {
+    let key = Key::parse(&request.input.key)?;
+    match bucket::find(&bucket.reader.fresh(&key.path).await?, &key).await? {
         Some(_) => reply(GetObjectTaggingOutput::default()),
         None => Err(bucket.lacks_key().await),
     }

@@ -82,7 +82,8 @@ impl Encoding {
 }
 
 async fn page(bucket: &Bucket<'_>, query: Query<'_>) -> Result<Page> {
-    let page = listing::page(&bucket.reader.fresh().await?, &query).await?;
+    let page =
+        listing::page(&bucket.reader.fresh_below(&query.dir().unwrap_or_default()).await?, &query).await?;
     if page.objects.is_empty() {
         bucket.existing().await?;
     }

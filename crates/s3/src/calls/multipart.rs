@@ -7,7 +7,7 @@ use s3s::{S3Request, S3Response};
 
 use super::copy::Source;
 use super::reply;
-use crate::bucket::{Bucket, replaced_by};
+use crate::bucket::{Bucket, replaced_by, tombstone};
 use crate::checksum::{Algorithm, with_checksum};
 use crate::error::{Result, ensure, error};
 use crate::key::Key;
@@ -65,7 +65,7 @@ impl<'a> Slot<'a> {
     }
 
     async fn upload(&self) -> Result<Upload> {
-        match self.id.find(&self.bucket.reader.fresh().await?, self.key).await? {
+        match self.id.find(&self.bucket.reader.fresh(&tombstone()).await?, self.key).await? {
             Some(upload) => Ok(upload),
             None => Err(self.bucket.lacks(no_such_upload()).await),
         }

@@ -3,6 +3,8 @@
 //! Writers tell nobody, so every node is asked, by one [`agent`] for all callers at the time. A call waits for a later cut
 //! only if another session has written there, and the published one lacks that. Where the answers leave a doubt, the
 //! callers share a lenient read barrier. Nothing is sent again: that barrier also serves a question that is lost.
+//!
+//! A session's first view waits for the same question, about its whole container.
 
 mod agent;
 mod names;
@@ -12,7 +14,7 @@ use std::ops::RangeInclusive;
 
 use plait_model::cut::EVERY_LOG;
 use plait_model::{Container, CutName, LaneId, NodeId, Offset, Path, SessionId};
-use plait_protocol::wire::client::{Basis, Value};
+use plait_protocol::wire::client::{Basis, CallId, Value};
 use plait_protocol::wire::peer::RequestId;
 use plait_protocol::wire::read_barrier;
 use plait_protocol::wire::round::Ticket;
@@ -22,7 +24,7 @@ use plait_protocol::{Error, Now};
 use self::agent::Agent;
 pub use self::names::Names;
 use crate::lane::read_barrier::{GIVE_UP_AFTER, ReadBarrier};
-use crate::lane::written::keys_to_ask;
+use crate::lane::written::{ANYWHERE, keys_to_ask};
 use crate::round::probes;
 use crate::round::voter::Voter;
 use crate::state::caller::{self, Caller};
@@ -33,6 +35,9 @@ use crate::state::io::ConnId;
 const MOST_EACH: usize = 1024;
 /// One question takes no more calls once it has this many keys.
 const MOST_KEYS: usize = 1 << 14;
+
+/// Stands for a connection's first view. Its reads keep the time themselves.
+const FIRST_VIEW: CallId = CallId::MAX;
 
 #[derive(PartialEq)]
 enum Stage {
@@ -111,10 +116,22 @@ impl Present {
         if paths.len() > MOST_PATHS {
             return cx.finish(caller, Err(Error::Invalid(format!("a call may name {MOST_PATHS} paths"))));
         }
-        let keys = paths.iter().flat_map(|path| keys_to_ask(container, path)).collect();
+        let whole = basis.fresh.then(Path::default);
+        let keys = paths.iter().chain(&whole).flat_map(|path| keys_to_ask(container, path));
+        let keys = keys.chain(paths.is_empty().then_some(ANYWHERE)).collect();
         let (ticket, since) = (basis.fresh.then(|| voter.draw_ticket(cx)), cx.now());
         self.calls.insert(caller, Waiting { session, keys, basis, ticket, since, stage: Stage::Queued });
         cx.wake_now();
+    }
+
+    /// [`Self::advance`] gives the connection back once the published cut will do for its first view.
+    pub fn prepare_first_view(
+        &mut self,
+        cx: &mut Context,
+        voter: &mut Voter,
+        (conn, session, container): (ConnId, SessionId, &Container),
+    ) {
+        self.begin(cx, voter, ((conn, FIRST_VIEW), session, container), Basis::default(), &[Path::default()]);
     }
 
     /// Each call's connection and basis, and when it began.
@@ -200,13 +217,18 @@ impl Present {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) {
+    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) -> Vec<ConnId> {
+        let mut prepared = Vec::new();
         self.agent.advance(cx);
         self.ask(cx);
         self.calls.values_mut().for_each(|call| call.check_cut(cx));
         self.advance_barrier(cx, voter);
         self.calls.retain(|&caller, call| {
             let is_met = call.stage == Stage::Met && call.ticket.is_none_or(|it| voter.is_served(it));
+            if caller.1 == FIRST_VIEW {
+                prepared.extend(is_met.then_some(caller.0));
+                return !is_met;
+            }
             let result = match is_met.then(|| cx.cuts().respond(&call.basis, Value::Nothing)).flatten() {
                 Some(response) => Ok(response),
                 None if cx.now() < call.since + GIVE_UP_AFTER => return true,
@@ -219,5 +241,6 @@ impl Present {
             cx.finish(caller, result);
             false
         });
+        prepared
     }
 }

@@ -115,6 +115,11 @@ fn weigh(basis: &Basis, at: &At, read: &Read) -> usize {
 }
 
 impl Reading {
+    /// Whether it is to choose its session's first view.
+    pub fn is_first(&self) -> bool {
+        self.basis.fresh && !matches!(self.at, At::Pinned(_))
+    }
+
     pub fn new(
         caller: Caller,
         container: Container,

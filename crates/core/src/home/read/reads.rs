@@ -10,7 +10,7 @@ use plait_model::query::Answer;
 use plait_model::{Block, Container, Cut, CutName, NodeId, Retained, limits};
 use plait_protocol::wire::peer::{RequestId, Unanswered};
 use plait_protocol::{Error, ms};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::asker::{Answered, Asker, Tag};
 use super::budget::{Budget, Limits};
@@ -93,6 +93,8 @@ pub struct Reads {
     budgets: Budgets,
     /// Waiting for a view.
     parked: BTreeMap<Caller, Box<Reading>>,
+    /// The connections whose first view has yet to learn which writes had returned.
+    pub unprepared: FxHashSet<ConnId>,
     /// Watches and follows, waiting for their next turn.
     subscribed: BTreeMap<Caller, Box<Reading>>,
     running: BTreeMap<u64, Box<Reading>>,
@@ -142,6 +144,11 @@ impl Reads {
         }
     }
 
+    pub fn prepared(&mut self, conn: ConnId) {
+        self.unprepared.remove(&conn);
+        self.tried = Default::default();
+    }
+
     fn subscribe(&mut self, cx: &mut Context, reading: Box<Reading>) {
         self.turn_due = true;
         self.subscribed.insert(reading.caller, reading);
@@ -163,7 +170,9 @@ impl Reads {
             self.budgets.release(&mut reading);
             cx.finish(reading.caller, Err(error));
             return true;
-        } else if !reading.choose_view(cx, voter) {
+        } else if (reading.is_first() && self.unprepared.contains(&reading.caller.0))
+            || !reading.choose_view(cx, voter)
+        {
             self.budgets.release(&mut reading);
             cx.await_lanes(reading.awaited_positions());
             if cx.is_caught_up() && reading.needs_a_round(cx, voter) {
