@@ -44,8 +44,12 @@ class Link:
         _links.add(weakref.ref(self, _links.discard))
 
     def share(self, reload: Callable[[], _native.Config]) -> None:
-        """A shared one has no owner to open another when it ends, so it does that itself."""
+        """A shared one has no owner to open another when it ends, so it does that itself.
+
+        It is a file system's, whose writes the site's mounts show once they are published.
+        """
         self._reload = reload
+        self._connection.publish_to_mounts()
 
     def connection(self) -> _native.Connection:
         if self.closed:
@@ -61,6 +65,8 @@ class Link:
                         lambda it: it.latest().cut(),
                         self.cut,
                     )
+                    if self._reload:
+                        self._connection.publish_to_mounts()
         return self._connection
 
     def _renew_config(self) -> None:

@@ -126,7 +126,9 @@ impl Opening {
     pub async fn open(&self, config: &ClientConfig, container: impl Display) -> Result<Session> {
         let options = Options { early: self.early, report_arrival, ..options(self.timeout) };
         let after = self.after.clone().map(|token| (token, self.timeout));
-        Ok(Session::connect_after(config, &container.to_string(), options, after).await?)
+        let session = Session::connect_after(config, &container.to_string(), options, after).await?;
+        session.publish_to_mounts();
+        Ok(session)
     }
 
     /// Fixes the view `cut`, or else the present one.

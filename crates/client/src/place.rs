@@ -343,6 +343,9 @@ impl Session {
                 _ => {}
             }
         }
+        if target.stat.is_none() && self.0.untold.is_kept() {
+            self.0.untold.note_new_dirs(&self.latest().missing_dirs_above(&target.path).await?);
+        }
         match (source.is_dir(), target.is_dir()) {
             (false, true) => Err(Error::IsDirectory(to.path)),
             (true, false) if target.stat.is_some() => Err(Error::NotDirectory(to.path)),

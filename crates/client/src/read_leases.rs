@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use plait_model::{CutName, Path, path};
 use plait_protocol::Now;
@@ -66,10 +67,13 @@ impl Session {
                 }
             }
         }
-        let wrote = self.port().inspect(Machine::token).position;
-        let calls: Vec<_> =
-            notices.into_iter().map(|it| self.about_leases(LeaseCall::Recall(it, wrote))).collect();
+        let calls: Vec<_> = notices.into_iter().map(|it| self.send_recall(it)).collect();
         async { try_join_all(calls).await.map(drop) }
+    }
+
+    pub(crate) fn send_recall(&self, notice: Notice) -> impl Future<Output = Result<()>> + use<> {
+        let wrote = self.port().inspect(Machine::token).position;
+        self.about_leases(LeaseCall::Recall(notice, wrote)).map_ok(drop)
     }
 }
 

@@ -64,6 +64,7 @@ pub(crate) struct Inner {
     pub trees: crate::locks::Trees,
     pub closings: crate::closings::Closings,
     pub catch_ups: crate::catch_up::Turns,
+    pub untold: crate::notices::Untold,
     pub container: Container,
     /// Unless the caller supplies its messages.
     pub config: OnceLock<ClientConfig>,
@@ -154,6 +155,7 @@ impl Session {
                 trees: Default::default(),
                 closings: Default::default(),
                 catch_ups: Default::default(),
+                untold: Default::default(),
                 container,
                 config: OnceLock::new(),
                 snapshot: OnceLock::new(),
@@ -371,7 +373,11 @@ impl Session {
     pub async fn publish(&self) -> Result<()> {
         self.send_closings();
         self.sync().await?;
-        self.publish_acknowledged().await
+        let telling = async {
+            self.tell_untold().await;
+            Ok(())
+        };
+        futures::try_join!(self.publish_acknowledged(), telling).map(drop)
     }
 
     /// Likewise for the writes that are acknowledged. It waits for no others.

@@ -394,6 +394,8 @@ impl Session {
             is_unfinished: self.1.is_unfinished,
             ..draft
         });
+        let drafts =
+            drafts.inspect(|draft| self.0.untold.note(if draft.snapshot { &[] } else { &draft.edits }));
         let key = self.port().step(|machine, now| {
             machine.write(now, drafts, now.saturating_add(timeout), waiter);
             machine.last_key()

@@ -385,6 +385,10 @@ impl Connection {
         block(py, self.0.get(py)?.await_abandoned())
     }
 
+    fn publish_to_mounts(&self, py: Python<'_>) -> PyResult<()> {
+        self.0.get(py).map(Session::publish_to_mounts)
+    }
+
     fn publish(&self, py: Python<'_>) -> PyResult<()> {
         block(py, self.0.get(py)?.publish())
     }

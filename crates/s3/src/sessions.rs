@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
-use plait_client::{Hold, Options, Path, Reader, Recalled, Result, Session, Stat};
+use plait_client::{Changes, Hold, Options, Path, Reader, Result, Session, Stat};
 use plait_model::access::KeyId;
 use plait_model::path::ancestors;
 use s3s::S3ErrorCode;
@@ -22,8 +22,6 @@ use crate::users::User;
 const TIMEOUT: Duration = Duration::from_secs(20);
 /// A session that no request has asked for in this time is closed.
 pub const IDLE: Duration = Duration::from_secs(60);
-/// No read lease lasts longer.
-const RECALL_PATIENCE: Duration = Duration::from_secs(2);
 /// In each pool.
 const MOST_SESSIONS: usize = 1024;
 /// The names and directories that one session claims at once. It may hold 8,192 locks of each kind.
@@ -114,14 +112,6 @@ impl WriteSession {
         self.publications.call(()).await
     }
 
-    /// A mount with a read lease would otherwise miss a published change for some milliseconds more.
-    async fn tell_mounts(&self, names: &[(Path, Hold)]) {
-        let changed = Recalled { is_dir: false, is_moved: true };
-        let recalls: Vec<_> =
-            names.iter().map(|(name, _)| self.session.recall(name, None, changed)).collect();
-        _ = tokio::time::timeout(RECALL_PATIENCE, join_all(recalls)).await;
-    }
-
     /// Makes a `write` that depends on a `look`, under a claim of `names`, and publishes it. The look has all that the site
     /// has published, and every write at those names that had returned there.
     pub async fn change<S, T, L, W>(
@@ -137,18 +127,21 @@ impl WriteSession {
         let locks: usize = names.iter().map(|(name, _)| 1 + ancestors(name.as_bytes()).count()).sum();
         let _turn = self.claims.acquire_many(locks as u32).await.expect("nothing closes it");
         let (unmet, look) = (&Mutex::new(None), &look);
-        let caught_up = |view| async move {
+        let caught_up = |view: Reader| async move {
             self.catch_up().await?;
-            match look(view).await {
+            let missing =
+                try_join_all(names.iter().map(|(name, _)| view.missing_dirs_above(name)).collect::<Vec<_>>());
+            let (missing, found) = futures::join!(missing, look(view.clone()));
+            match found {
                 // Most losers so need no lock.
                 Err(error) if *error.0.code() == S3ErrorCode::PreconditionFailed => {
                     *unmet.lock() = Some(error);
                     Err(plait_client::Error::Exists(Path::default()))
                 }
-                found => Ok(found),
+                found => Ok((found, missing?.concat())),
             }
         };
-        let (claim, found) = match Box::pin(self.session.claim_and_look(names, caught_up)).await {
+        let (claim, (found, new_dirs)) = match Box::pin(self.session.claim_and_look(names, caught_up)).await {
             Ok(claimed) => claimed,
             Err(error) => {
                 let unmet = unmet.lock().take().ok_or(error)?;
@@ -159,10 +152,13 @@ impl WriteSession {
             Ok(found) => {
                 // After a failure the claim lasts until the write is settled, since that can still take effect.
                 let written = Box::pin(write(found)).await?;
+                let mut changes = Changes::default();
+                names.iter().for_each(|(name, hold)| changes.add(name, *hold == Hold::Prompt));
+                new_dirs.iter().for_each(|dir| changes.add(dir, false));
                 futures::try_join!(
                     claim.release_unbroken(),
                     self.publish(),
-                    self.tell_mounts(names).map(Ok)
+                    self.session.tell_mounts(&changes).map(Ok)
                 )?;
                 Ok(written)
             }

@@ -19,8 +19,7 @@ use plait_protocol::{Error, Now};
 use super::trees::{Share, Whole};
 use super::{Marks, are_covered, contended, lock_result};
 use crate::port::{Machine, unexpected};
-use crate::read_leases::Recalled;
-use crate::{Reader, Result, Session};
+use crate::{Changes, Reader, Result, Session};
 
 /// The locks that a change of name needs, in the order in which everybody waits for them.
 #[derive(Default)]
@@ -136,11 +135,14 @@ impl Drop for Pass {
 
 /// The right to change some names. Its [`Hold`](super::Hold) says whom it keeps out, and whether writes fail if it is lost.
 /// Dropping this gives it up, once the writes so far are acknowledged.
+#[derive(Default)]
 pub struct Claim {
     parts: Vec<Part>,
     enough: Vec<CutName>,
     is_news: bool,
     passes: Vec<Pass>,
+    /// The directories that the writes under it bring into being.
+    pub(crate) new_dirs: Vec<Path>,
     /// Its part of the session's [`BulkLocks`](super::BulkLocks).
     pub(crate) budget: Option<tokio::sync::OwnedSemaphorePermit>,
 }
@@ -157,13 +159,7 @@ impl Claim {
             Part::Share(share) if !share.is_of_name() => Some(Part::Share(share.duplicate())),
             _ => None,
         };
-        Self {
-            parts: self.parts.iter().filter_map(share).collect(),
-            enough: Vec::new(),
-            is_news: false,
-            passes: Vec::new(),
-            budget: None,
-        }
+        Self { parts: self.parts.iter().filter_map(share).collect(), ..Self::default() }
     }
 
     /// Succeeds only if nobody else has had the right in the meantime. The sole claim of one name also does if its change
@@ -183,16 +179,23 @@ impl Claim {
         self.release_acknowledged().await
     }
 
-    /// Like [`Self::release_acknowledged`] for the claim of files' names, and it [recalls](Session::recall) those.
+    /// Like [`Self::release_acknowledged`], and it [tells mounts](Session::tell_mounts) of its names, unless the session
+    /// does that when it publishes.
     pub async fn finish(self) -> Result<()> {
-        let changed = Recalled { is_dir: false, is_moved: true };
-        let recalling: Vec<_> =
-            self.passes.iter().map(|Pass(session, path)| session.recall(path, None, changed)).collect();
-        self.release_acknowledged().await?;
-        try_join_all(recalling).await.map(drop)
+        let session = self.passes.first().map(|Pass(session, _)| session.clone());
+        let Some(session) = session.filter(|it| !it.0.untold.is_kept()) else {
+            return self.release_acknowledged().await;
+        };
+        let mut changes = Changes::default();
+        self.passes.iter().for_each(|Pass(_, path)| changes.add(path, true));
+        self.new_dirs.iter().for_each(|dir| changes.add(dir, false));
+        futures::join!(self.release_acknowledged(), session.tell_mounts(&changes)).0
     }
 
     async fn end(self, notice: Notice) -> Result<()> {
+        if let Some(Pass(session, _)) = self.passes.first() {
+            session.0.untold.note_new_dirs(&self.new_dirs);
+        }
         let creates =
             self.parts.iter().any(|it| matches!(it, Part::Name(name) if name.span == Span::whole(true)));
         let is_shared = self.parts.iter().any(|it| matches!(it, Part::Share(share) if share.is_of_name()));
@@ -265,8 +268,7 @@ impl Session {
     ) -> Result<(Claim, T)> {
         let (deadline, marks) =
             (self.port().now().saturating_add(timeout), self.port().inspect(Machine::marks));
-        let mut claim =
-            Claim { parts: Vec::new(), enough: Vec::new(), is_news: false, passes: Vec::new(), budget: None };
+        let mut claim = Claim::default();
         let (mut busy, mut attempts) = (None, 0);
         loop {
             let rest = wants.iter().skip(claim.parts.len()).map(|(lock, &span)| Part::new(self, lock, span));

@@ -80,7 +80,7 @@ impl Session {
                     let found = Vec::from_iter(places.iter().map(|place| place.path.clone()));
                     let is_doubtful = !is_checked && places.iter().any(is_linked);
                     if !is_doubtful && (&found, &needed) == (&paths, &dirs) {
-                        claim.budget = budget;
+                        (claim.budget, claim.new_dirs) = (budget, needed.into_iter().collect());
                         return Ok((claim, places));
                     }
                     _ = claim.release_acknowledged().await;
@@ -111,9 +111,7 @@ impl Session {
         match write(places.pop().ok_or_else(unexpected)?).await {
             Err(error) => Err(claim.give_up(error).await),
             // It stands whatever has become of the claim.
-            Ok(()) if matches!(hold, Hold::Shared | Hold::Loose) => {
-                claim.release_acknowledged().await.or(Ok(()))
-            }
+            Ok(()) if matches!(hold, Hold::Shared | Hold::Loose) => claim.finish().await.or(Ok(())),
             Ok(()) => claim.finish().await,
         }
     }

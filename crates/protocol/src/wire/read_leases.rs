@@ -36,6 +36,7 @@ impl Scope {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     pub scope: Scope,
+    /// If the scope is the entries of this very path, any of them may have changed.
     pub path: Path,
     /// The other end of a rename within the scope.
     pub other: Option<Path>,

@@ -58,6 +58,8 @@ impl Volume {
         let (mut drops, mut maybe_closed) = (Drops::default(), Vec::new());
         for Notice { scope, path, other, is_moved } in notices {
             let outdated = match (scope, is_moved) {
+                // That drops the names in it, and leaves its own.
+                _ if scope == Scope::entries(path.as_bytes()) => Outdated::Access,
                 (Scope::Place(_), true) => Outdated::Gone,
                 (Scope::Entries(_), true) => Outdated::Name,
                 (Scope::Place(_), false) if self.checks_modes => {

@@ -13,9 +13,9 @@
 use std::time::Duration;
 
 use fuser::Errno;
-use plait_client::{Path, Recalled, Stat};
+use plait_client::{Path, Recalled, Stat, entries_of, key_above};
 use plait_model::CutName;
-use plait_model::path::{ancestors, hash};
+use plait_model::path::ancestors;
 
 use crate::cache::parent_of;
 use crate::errors::{Result, errno, warn};
@@ -39,12 +39,6 @@ fn dirs_above(path: &Path) -> impl Iterator<Item = Path> {
 /// The outermost directory above `path`, other than the root.
 fn top_above(path: &Path) -> Option<Path> {
     dirs_above(path).last()
-}
-
-/// Stands for the names in `dir`, and has their voter group unless that path is too long. A file with this path would only make its callers wait for more.
-fn entries_of(dir: &Path) -> Path {
-    let name = format!("entries of {:x}", hash("", dir.as_bytes()));
-    dir.join(&name).or_else(|_| Path::file(&name)).expect("it is a short name")
 }
 
 impl Volume {
@@ -122,7 +116,7 @@ impl Volume {
 
     /// Like [`Self::catch_up`], for the directories above `path`. True if earlier answers may lack a change to them.
     pub(super) async fn catch_up_above(&self, path: &Path) -> Result<bool> {
-        let Some(top) = top_above(path) else { return Ok(false) };
+        let top = key_above(path);
         let is_behind = self.ask_voter_group(|| self.session.await_closed(&top)).await?;
         if is_behind {
             self.doubt_above(path);
