@@ -195,7 +195,7 @@ impl<'a> Bucket<'a> {
             true => Ok(has_content(view, &Path::default()).await?),
             false if self.reader.was_written().await? => Ok(true),
             // The view may be a writer's, and the newer one.
-            false => Ok(view.session().was_written().await?),
+            false => Ok(view.has_container().await?),
         }
     }
 
