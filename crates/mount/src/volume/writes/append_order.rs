@@ -3,25 +3,24 @@
 
 use std::time::Duration;
 
-use plait_client::Path;
+use plait_client::{Error, Path};
 use rustc_hash::FxHashSet;
 
 use crate::backlog::Seq;
 use crate::volume::Volume;
 
-/// Without most of the site's nodes, the queued writes must still be saved.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// While the site waits for an operator.
+const ASK_EVERY: Duration = Duration::from_millis(200);
 
 /// What the session has heard since the operations up to `complete` were made.
 #[derive(Default)]
 pub struct AppendOrder {
     complete: Seq,
     asked: FxHashSet<Path>,
-    is_silent: bool,
 }
 
 impl Volume {
-    /// Comes before the append `seq` is stamped.
+    /// Comes before the append `seq` is stamped. Like any queued write, it waits for as long as the site is silent.
     pub(super) async fn follow_truncations(&self, seq: Seq, path: &Path) {
         {
             let writes = &mut self.state.lock().writes;
@@ -29,7 +28,7 @@ impl Volume {
                 // The last one can still take more writes.
                 writes.order = AppendOrder { complete: writes.last() - 1, ..AppendOrder::default() };
             }
-            if writes.order.is_silent || !writes.order.asked.insert(path.clone()) {
+            if !writes.order.asked.insert(path.clone()) {
                 return;
             }
         }
@@ -37,8 +36,10 @@ impl Volume {
             // The append fails if this does.
             _ = self.session.catch_up_with_clock().await;
         } else if !self.has_leased(path) {
-            let answer = tokio::time::timeout(PATIENCE, self.session.await_closed(path)).await;
-            self.state.lock().writes.order.is_silent = answer.is_err();
+            // Any other error ends the session, and so the append.
+            while let Err(Error::Unavailable(_)) = self.session.await_closed(path).await {
+                tokio::time::sleep(ASK_EVERY).await;
+            }
         }
     }
 }
