@@ -1,5 +1,6 @@
 """Threads, forks and signals."""
 
+import itertools
 import multiprocessing
 import os
 import signal
@@ -23,6 +24,42 @@ def in_children(count, work):
     for child in children:
         child.join(PATIENCE)
     assert [child.exitcode for child in children] == [0] * count
+
+
+def test_a_process_reads_its_own_write_in_another_session(cluster, container, arden):
+    other = cluster.connect("arden", container)
+    for number in range(50):
+        writer, reader = (arden, other) if number % 2 else (other, arden)
+        writer.put("f", b"%d" % number)
+        assert reader.get("f") == b"%d" % number
+
+
+def test_no_session_is_behind_what_another_of_its_process_has_read(cluster, container, arden):
+    sessions, stop = [cluster.connect("arden", container) for _ in range(4)], FORK.Event()
+    arden.put("f", b"0")
+
+    def count():
+        for number in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
+            arden.put("f", b"%d" % number)
+
+    (child := FORK.Process(target=count, daemon=True)).start()
+    last, changes, turns = 0, 0, itertools.cycle(sessions)
+    try:
+        while changes < 200:
+            found = int(next(turns).get("f"))
+            assert found >= last and child.is_alive()
+            last, changes = found, changes + (found > last)
+    finally:
+        stop.set()
+        child.join(PATIENCE)
+
+
+def test_sessions_at_two_sites_do_not_wait_for_each_other(new_cluster, container):
+    own_cluster = new_cluster("--sites=arden,brisk")
+    here, there = (own_cluster.connect(site, container) for site in ("arden", "brisk"))
+    own_cluster.dev("partition", "brisk")
+    here.put("f", b"")
+    assert not there.exists("f")
 
 
 def test_threads_share_a_session_and_an_iterator(arden):

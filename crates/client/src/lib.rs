@@ -76,7 +76,7 @@ pub use plait_model::{Attrs, Kind, Meta, Path, View};
 pub use plait_net::config::ClientConfig;
 pub use plait_protocol::Error;
 pub use plait_protocol::early::EarlyCut;
-pub use plait_protocol::session::{Horizon, Past};
+pub use plait_protocol::session::{Horizon, Past, Siblings};
 pub use plait_protocol::wire::client::Content;
 pub use plait_protocol::wire::locks::{Busy, LockKey, LockKind, MOST_SPANS, Span};
 pub use plait_protocol::wire::read_leases::{Notice, Scope};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use plait_model::history::AsOf;
 use plait_protocol::session::{self as machine, Event, Outcome};
-use plait_protocol::wire::client::{Call, CallId, Read, Reply, Request, Response};
+use plait_protocol::wire::client::{At, Call, CallId, Read, Reply, Request, Response};
 use plait_protocol::{Error, Now};
 use tokio::sync::{Notify, oneshot};
 
@@ -98,7 +98,12 @@ impl Port {
     /// Starts a call at once. Dropping the result cancels it.
     pub(crate) fn call(self: &Arc<Self>, call: Call, timeout: Duration) -> Calling {
         let (waiter, awaited) = oneshot::channel();
-        let id = self.act(|machine, now| machine.call(now, call, now.saturating_add(timeout), waiter));
+        let id = self.act(|machine, now| {
+            if matches!(call, Call::Read { at: At::Latest, .. } | Call::ReadEarly { at: At::Latest, .. }) {
+                machine.follow_siblings();
+            }
+            machine.call(now, call, now.saturating_add(timeout), waiter)
+        });
         Calling::new(self, Some(id), awaited)
     }
 

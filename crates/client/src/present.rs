@@ -3,6 +3,7 @@
 //! The question goes beside the call's first look, which is made again only if the answer brings a later cut.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use plait_model::path::ancestors;
 use plait_model::{CutName, Kind, Path};
@@ -11,9 +12,14 @@ use plait_protocol::wire::unpublished::MOST_PATHS;
 
 use crate::port::unexpected;
 use crate::read::ViewName;
-use crate::{Reader, Result, Session};
+use crate::{Reader, Result, Session, Siblings};
 
 impl Session {
+    /// From now on it is never behind the other sessions that have joined: its views have what they have written or seen.
+    pub fn join(&self, siblings: Arc<Siblings>) {
+        self.port().step(|machine, _| machine.join(siblings));
+    }
+
     /// Makes later views have all that the site has published, and every write at, above or below these paths that has
     /// returned there. It waits for a cut only if there is such a write, and never for another site. Gives a cut that will do.
     pub async fn await_returned(&self, paths: &[Path]) -> Result<CutName> {

@@ -115,13 +115,15 @@ impl Connection {
         let past = past.map(|past| past.0.clone()).unwrap_or_default();
         let options = Options { timeout: duration(timeout), past, early, ..Options::default() };
         let after = after.map(str::parse).transpose().map_err(|error| Error::from(error).raise(py))?;
-        let (config, after) = (config.0.clone(), after.map(|token| (token, duration(timeout))));
+        let (own, after) = (config.0.clone(), after.map(|token| (token, duration(timeout))));
         // The session's id is drawn on the runtime's thread: forked siblings share this one's generator.
-        let opening = runtime(py)?
-            .spawn(async move { Session::connect_after(&config, &container, options, after).await });
+        let opening =
+            runtime(py)?.spawn(async move { Session::connect_after(&own, &container, options, after).await });
         let opened =
             opening.map(|joined| joined.unwrap_or_else(|error| Err(Error::Ended(error.to_string()))));
-        block(py, opened).map(|session| Self(Owned::new(session)))
+        let session = block(py, opened)?;
+        crate::siblings::join(py, &config.0, &session);
+        Ok(Self(Owned::new(session)))
     }
 
     /// False in a forked child.

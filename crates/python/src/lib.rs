@@ -15,6 +15,7 @@ mod reader;
 mod records;
 mod search;
 mod sent;
+mod siblings;
 mod streams;
 mod unsaved;
 mod version;

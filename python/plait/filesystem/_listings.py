@@ -40,7 +40,9 @@ class Listings(Base):
 
     def _stat(self, name: str, follow: bool) -> Stat:
         container, path = self._split(name)
-        return (self._shared_view(container) or self._fresh(container, path)).stat(path, follow_symlinks=follow)
+        return (self._shared_view(container) or self._fresh(container, path)).stat(
+            path, follow_symlinks=follow
+        )
 
     def _kind(self, name: str, follow: bool = True) -> str | None:
         try:

@@ -13,7 +13,9 @@ ROUNDS = 3
 
 def system(name):
     """With a client file of its own, it stands for another process."""
-    (own := TMP / f"{name}.toml").write_text(open(config()).read().replace('nodes = ["', f'nodes = [{FIRST * len(name)}"'))
+    (own := TMP / f"{name}.toml").write_text(
+        open(config()).read().replace('nodes = ["', f'nodes = [{FIRST * len(name)}"')
+    )
     own.chmod(0o600)
     return fsspec.filesystem("plait", config=str(own))
 

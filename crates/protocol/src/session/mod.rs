@@ -15,6 +15,7 @@ mod patience;
 mod reclaim;
 mod refusal;
 mod series;
+mod siblings;
 mod time;
 mod timeouts;
 mod writes;
@@ -39,6 +40,8 @@ pub use self::past::{Horizon, Past};
 use self::patience::{Patience, Verdict};
 use self::reclaim::Reclaim;
 pub use self::series::Series;
+use self::siblings::Membership;
+pub use self::siblings::Siblings;
 pub use self::writes::Draft;
 use self::writes::Waiting;
 use crate::wire::client::*;
@@ -76,6 +79,7 @@ pub struct Session<W> {
     hello: Hello,
     link: Link,
     past: Past,
+    membership: Option<Membership>,
     outbox: Outbox,
     leases: Leases,
     bookmarks: Bookmarks,
@@ -132,6 +136,7 @@ impl<W> Session<W> {
             hello: Hello { key, container, machine, opening: true, zone: past.opening_zone() },
             link: Link::Down,
             past,
+            membership: None,
             outbox: Outbox::default(),
             leases: Leases::default(),
             bookmarks: Bookmarks::default(),
@@ -302,6 +307,7 @@ impl<W> Session<W> {
                     }
                     (self.overdue, self.trouble, self.excuse) = (false, None, None);
                     self.past.acknowledged(position);
+                    self.share_write(position);
                     self.past.shown.retain(|&(after, _)| after >= seq);
                     self.past.has_unchecked |= time.is_none();
                     self.wake_acknowledged(&staged, &vouchers);
@@ -315,7 +321,10 @@ impl<W> Session<W> {
                 self.leave(&reason);
                 self.excuse = Some(reason);
             }
-            Reply::Done { id, result } => self.answered(now, id, result),
+            Reply::Done { id, result } => {
+                result.iter().for_each(|response| self.share_view(id, response));
+                self.answered(now, id, result)
+            }
             Reply::Joined(nodes) => self.events.push_back(Event::Nodes { nodes, nearer: false }),
             Reply::Allowance(allowance) => self.past.allow(allowance),
             Reply::Lost(lost) => {

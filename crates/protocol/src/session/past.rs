@@ -162,8 +162,19 @@ impl Past {
     pub(super) fn acknowledged(&mut self, position: Position) {
         self.last = Some(position);
         self.losses.touch(position);
+        self.note_own(position);
+    }
+
+    fn note_own(&mut self, position: Position) {
         self.basis.own.retain(|own| !own.same_log(&position));
         self.basis.own.push(position);
+    }
+
+    /// Takes in another session's acknowledged write, which later views have.
+    pub(super) fn adopt(&mut self, position: Position) {
+        if self.basis.own.iter().all(|own| !own.same_log(&position) || own.end < position.end) {
+            self.note_own(position);
+        }
     }
 
     /// Takes in the response to a call that was made on `basis`.

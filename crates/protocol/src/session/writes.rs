@@ -84,6 +84,7 @@ impl<W> Session<W> {
             let error = Error::Expired("the put that the rename follows".into());
             return self.events.push_back(Event::Done(waiter, Err(error)));
         }
+        self.follow_siblings_in_time();
         let clock = later(self.clock.0, now.saturating_sub(self.clock.1));
         let time = self.past.stamp(clock, self.id);
         let lead = Some(time - clock).filter(|&lead| lead >= Outlook::LEAST_LEAD).unwrap_or(0);
