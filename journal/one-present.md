@@ -23,6 +23,21 @@ forgotten is covered. A home node has one question under way, and an agent joins
 A process can speak only for its own lanes. So each answer also lists the copies that the node holds of the site's other lanes beyond its cut. If one of those has no author among the answers,
 as just after a death or a restart, the callers share a lenient read barrier. That makes the question exactly as strong as the barrier, and a node that has long been dead costs nothing.
 
+## Readers
+
+S3 and fsspec ask about the names that they read, in place of their probe. A link's target may be anywhere, so a `stat` of each step goes beside the question, and a link leads to one about the whole container.
+A session's first view waits for that too, at its node, so a plain writer never asks. Asking about the container for every read was not built: beside any other writer, each read would wait for a cut.
+
+## Mounts
+
+A mount goes on asking voters, or nobody under a lease, so the other writers tell those. A command's or fsspec's session keeps the names that it changes, three at most for each directory, and tells them beside its publication.
+With more than two in a directory, one notice drops all its names. One lease for the whole container would have needed no names. But every S3 put would then have waited for every mount, and ended all leases.
+
+## One process
+
+The sessions that one client file has opened on a container share their marks, positions and time, as a forked child inherits them. So a read waits for no cut. A new session takes nothing from before it
+opened: its first view has that, and after a loss it must be able to start over. Sessions with other credentials stay apart, since a revoked user's withheld write would stop their reads.
+
 ## Wrong guesses
 
 - A node would need a barrier at its start, and then say that it knows all. That misses a node which is listed as down and still acknowledges beside a partner. The copies cover both.
@@ -33,4 +48,6 @@ as just after a death or a restart, the callers share a lenient read barrier. Th
 
 - A write that two silent machines hold, as with every lenient barrier.
 - An early session's write that waits for another site.
+- A mount's lease on a directory that `restore` brings into being. The mount finds that within milliseconds.
+- What a link in an S3 or fsspec listing leads to, if that lies outside the listed directory.
 - A mount that may not trace its caller answers an open without `O_CREAT` from its lease. It can then give `ENOENT` for a file that a plain write has just made. Nothing is lost.

@@ -37,7 +37,7 @@ A name is a test that is expected to fail. Unless a row says otherwise, no fix o
 | D8 | Deletes go on at a full site. | **Open.** `many_delete_commands_leave_room_for_a_delete` |
 | D9 | A site that lists a snapshot has its data. | **Open** at a full site, which shows records without their bytes. `k86_a_site_with_room_reads_what_a_full_one_has_relayed` has that cause. |
 | D10 | A view is kept until it is closed. | **Open.** `a_stopped_programs_view_is_kept` |
-| D20 | Each process reads its own writes. | **Open** between its sessions. `a_process_reads_its_own_write_in_another_session` |
+| D20 | Each process reads its own writes. | Also between its sessions: `a_process_reads_its_own_write_in_another_session` |
 | D23 | Every write waits for two disks. | **Open** for a mount's `write`. `a_mounts_write_returns_only_once_it_is_on_two_disks` |
 | D24 | Beside two absent nodes, a look-up fails rather than miss a file. | **Holds** unless an operator vouches. The mount's page was out of date. |
 | D25 | An acknowledged write shows, was overwritten or is listed. | **Open** behind a gap in its lane. No marked test. |

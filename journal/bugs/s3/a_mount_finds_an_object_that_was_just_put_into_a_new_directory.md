@@ -10,6 +10,6 @@ After a session's `mkdir` or fsspec's `pipe`, the mount's `rmdir`, `rename` and 
 **Cause.** By reading: `tell_mounts` recalls the lease on the key's own directory, and none on the one in which that directory comes into being. A session's `mkdir` recalls nothing.
 The kernel's look-up is answered under the lease, so the removal never reaches its claim.
 
-**Fix.** Open. Pass a token, or mount with `--no-read-leases`.
+**Fix.** A write [tells mounts](../../one-present.md#mounts) of each directory that it brings into being, as of any other name.
 
-**Test.** The case of this name, expected to fail.
+**Test.** The case of this name, and `every_interface_sees_what_another_has_finished`.

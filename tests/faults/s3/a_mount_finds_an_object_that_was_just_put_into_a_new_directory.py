@@ -1,5 +1,4 @@
-# xfail sometimes
-# also: mkdir; xfail sometimes
+# also: mkdir
 """Once an S3 put has returned, a mount can remove that object, also if it had looked for its directory in vain.
 
 With `mkdir`, a session makes a directory, and the mount removes that. The control passes the mount a token first.
