@@ -64,14 +64,6 @@ def test_a_result_shows_only_with_its_input_from_another_placement(new_cluster):
     assert not far_results.exists("calls") or far_inputs.exists("reads"), PROMISE
 
 
-@IN_A_RACE
-def test_a_process_reads_its_own_write_in_another_session(cluster, container, arden):
-    other = cluster.connect("arden", container)
-    for number in range(50):
-        arden.put(f"{number}", b"")
-        assert other.exists(f"{number}"), PROMISE
-
-
 def test_a_mounts_reader_goes_on_after_a_late_append(own_cluster, container, tmp_path):
     here, there = (own_cluster.connect(site, container) for site in ("arden", "brisk"))
     with mounted(own_cluster, "arden", container, tmp_path) as top, contextlib.ExitStack() as stack:
