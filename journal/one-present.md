@@ -25,7 +25,7 @@ as just after a death or a restart, the callers share a lenient read barrier. Th
 
 ## Readers
 
-S3 and fsspec ask about the names that they read, in place of their probe. A link's target may be anywhere, so a `stat` of each step goes beside the question, and a link leads to one about the whole container.
+S3 and fsspec ask about the names that they read, in place of their probe. A link's target may be anywhere, so a `stat` of the name goes beside the question, and a link leads to one about the whole container.
 A session's first view waits for that too, at its node, so a plain writer never asks. Asking about the container for every read was not built: beside any other writer, each read would wait for a cut.
 
 ## Mounts

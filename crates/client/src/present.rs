@@ -14,6 +14,19 @@ use crate::port::unexpected;
 use crate::read::ViewName;
 use crate::{Reader, Result, Session, Siblings};
 
+impl Reader {
+    async fn meets_a_link(&self, names: &[Path]) -> Result<bool> {
+        let mut found = self.stat_many(names).await?;
+        // Where something is, all above it are directories.
+        let missing = names.iter().zip(&found).filter(|(_, stat)| stat.is_none());
+        let above: BTreeSet<_> = missing.flat_map(|(name, _)| ancestors(name.as_bytes())).collect();
+        if !above.is_empty() {
+            found.extend(self.stat_many(above).await?);
+        }
+        Ok(found.iter().flatten().any(|stat| stat.kind == Kind::Symlink))
+    }
+}
+
 impl Session {
     /// From now on it is never behind the other sessions that have joined: its views have what they have written or seen.
     pub fn join(&self, siblings: Arc<Siblings>) {
@@ -32,17 +45,8 @@ impl Session {
         if self.is_snapshot() {
             return Ok(());
         } else if names.len() <= MOST_PATHS && !names.iter().any(Path::is_root) {
-            let steps = names.iter().flat_map(|name| ancestors(name.as_bytes()).chain([name.as_bytes()]));
-            let steps = &steps.collect::<BTreeSet<_>>();
-            let look = |view: Reader| async move { view.stat_many(steps.iter().copied()).await };
-            if !self
-                .look_at_present(names, look)
-                .await?
-                .0?
-                .iter()
-                .flatten()
-                .any(|it| it.kind == Kind::Symlink)
-            {
+            let look = |view: Reader| async move { view.meets_a_link(names).await };
+            if !self.look_at_present(names, look).await?.0? {
                 return Ok(());
             }
         }
