@@ -41,6 +41,8 @@ pub enum Unpublished {
         /// The newest cut that it has stored, unless that has no name.
         known: Option<CutName>,
         is_witness: bool,
+        /// It has just started, perhaps without a copy that it had confirmed.
+        is_new: bool,
     },
 }
 

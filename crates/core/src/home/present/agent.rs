@@ -1,7 +1,8 @@
 //! Asks every node of the site about some names, for all the home nodes that want to know at the time.
 //!
 //! A process speaks for the lanes that it writes. Any other lane, such as a silent node's or an earlier process's, must
-//! have nothing beyond the published cut on the disks that answer. Otherwise only a read barrier can tell.
+//! have nothing beyond the published cut on the disks that answer. Otherwise only a read barrier can tell. If all
+//! nodes answer, what lies on one disk alone does not count: that may never be sealed, and readers must not wait for it.
 //!
 //! The published cuts of all nodes have all that the site has shown. So have the stored cuts of a majority, as in a
 //! [probe](probes).
@@ -34,7 +35,9 @@ struct Inquiry {
     found: Found,
     known: BTreeSet<Option<CutName>>,
     spoken_for: BTreeSet<LaneId>,
-    held: BTreeMap<LaneId, Ranges>,
+    /// What any disk has, and what two have.
+    held: BTreeMap<LaneId, [Ranges; 2]>,
+    has_new_node: bool,
 }
 
 #[derive(Default)]
@@ -58,7 +61,8 @@ pub fn answer(cx: &mut Context, names: &Names, writing: [LaneId; 2], to: NodeId,
     };
     let held = cx.disk().held.iter().filter(is_open).map(|(&lane, ranges)| (lane, ranges.clone())).collect();
     let (known, is_witness) = (cx.cuts().known_name, cx.doubt().is_none());
-    send(cx, to, Unpublished::OfNode { id, found, own, held, known, is_witness });
+    let is_new = !is_witness && cx.now() < names.since + cx.pace().suspicion * 5;
+    send(cx, to, Unpublished::OfNode { id, found, own, held, known, is_witness, is_new });
 }
 
 impl Inquiry {
@@ -73,7 +77,8 @@ impl Inquiry {
             return None;
         }
         self.held.retain(|lane, _| !self.spoken_for.contains(lane));
-        if self.held.is_empty() && cx.members().all(|node| self.heard.contains_key(&node)) {
+        let has_every_disk = cx.members().all(|node| self.heard.contains_key(&node));
+        if self.held.is_empty() && has_every_disk {
             return Some(true);
         }
         // A node leaves out what its own cut has, which would look like a gap at an earlier one.
@@ -81,7 +86,8 @@ impl Inquiry {
         if !self.known.iter().all(|known| known.is_some_and(|it| cut.covers_name(it))) {
             return None;
         }
-        if self.held.iter().any(|(&lane, held)| held.run_from(cut.upto(lane)) > cut.upto(lane)) {
+        let copies = usize::from(has_every_disk && !self.has_new_node);
+        if self.held.iter().any(|(&lane, held)| held[copies].run_from(cut.upto(lane)) > cut.upto(lane)) {
             return has_all.then_some(false);
         }
         self.found.floors = [*name].into();
@@ -105,16 +111,19 @@ impl Agent {
     }
 
     pub fn answered(&mut self, cx: &mut Context, from: NodeId, answer: Unpublished) {
-        if let Unpublished::OfNode { id, found, own, held, known, is_witness } = answer
+        if let Unpublished::OfNode { id, found, own, held, known, is_witness, is_new } = answer
             && let Some(inquiry) = self.inquiries.get_mut(&id).filter(|it| !it.heard.contains_key(&from))
         {
             inquiry.heard.insert(from, WitnessState::of_one_that_answers(!is_witness));
             inquiry.found.floors.extend(found.floors);
             inquiry.found.hits.extend(found.hits);
             inquiry.known.insert(known);
+            inquiry.has_new_node |= is_new;
             inquiry.spoken_for.extend(own);
             for (lane, ranges) in held {
-                ranges.iter().for_each(|range| inquiry.held.entry(lane).or_default().insert(range));
+                let [once, twice] = inquiry.held.entry(lane).or_default();
+                ranges.iter().flat_map(|range| once.within(range)).for_each(|range| twice.insert(range));
+                ranges.iter().for_each(|range| once.insert(range));
             }
             cx.wake_now();
         }

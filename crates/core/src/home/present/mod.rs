@@ -11,6 +11,7 @@ mod names;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use plait_model::cut::EVERY_LOG;
 use plait_model::{Container, CutName, LaneId, NodeId, Offset, Path, SessionId};
@@ -19,7 +20,7 @@ use plait_protocol::wire::peer::RequestId;
 use plait_protocol::wire::read_barrier;
 use plait_protocol::wire::round::Ticket;
 use plait_protocol::wire::unpublished::{Found, MOST_PATHS, NameKey, Unpublished};
-use plait_protocol::{Error, Now};
+use plait_protocol::{Error, Now, ms};
 
 use self::agent::Agent;
 pub use self::names::Names;
@@ -36,6 +37,8 @@ const MOST_EACH: usize = 1024;
 /// One question takes no more calls once it has this many keys.
 const MOST_KEYS: usize = 1 << 14;
 
+/// What a call has waited for so long may have been lost, or may be no acknowledged write.
+const ASK_AGAIN_AFTER: Duration = ms(5000);
 /// Stands for a connection's first view. Its reads keep the time themselves.
 const FIRST_VIEW: CallId = CallId::MAX;
 
@@ -58,6 +61,8 @@ struct Waiting {
     /// For a session's first view.
     ticket: Option<Ticket>,
     since: Now,
+    /// When it was last queued.
+    queued: Now,
     stage: Stage,
 }
 
@@ -83,6 +88,9 @@ impl Waiting {
     }
 
     fn check_cut(&mut self, cx: &Context) {
+        if self.stage != Stage::Met && cx.now() > self.queued + ASK_AGAIN_AFTER {
+            (self.stage, self.queued) = (Stage::Queued, cx.now());
+        }
         let Stage::Awaiting(floors, ends) = &self.stage else { return };
         let published = cx.cuts().published.as_ref().map(|(_, cut)| cut).filter(|cut| {
             floors.iter().all(|&floor| cut.covers_name(floor))
@@ -92,10 +100,10 @@ impl Waiting {
             Some(cut) if ends.iter().all(|(&lane, &end)| cut.reach(lane, EVERY_LOG) >= end) => {
                 self.stage = Stage::Met
             }
-            None if cx.now() < self.since + cx.pace().suspicion => {}
+            None => {}
             // A log may be held back for its session's last writes in another lane, or for another site. A barrier waits
             // for the first and not for the second.
-            _ => self.stage = Stage::Doubting,
+            Some(_) => self.stage = Stage::Doubting,
         }
     }
 }
@@ -120,7 +128,10 @@ impl Present {
         let keys = paths.iter().chain(&whole).flat_map(|path| keys_to_ask(container, path));
         let keys = keys.chain(paths.is_empty().then_some(ANYWHERE)).collect();
         let (ticket, since) = (basis.fresh.then(|| voter.draw_ticket(cx)), cx.now());
-        self.calls.insert(caller, Waiting { session, keys, basis, ticket, since, stage: Stage::Queued });
+        self.calls.insert(
+            caller,
+            Waiting { session, keys, basis, ticket, since, queued: since, stage: Stage::Queued },
+        );
         cx.wake_now();
     }
 
@@ -220,8 +231,8 @@ impl Present {
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) -> Vec<ConnId> {
         let mut prepared = Vec::new();
         self.agent.advance(cx);
-        self.ask(cx);
         self.calls.values_mut().for_each(|call| call.check_cut(cx));
+        self.ask(cx);
         self.advance_barrier(cx, voter);
         self.calls.retain(|&caller, call| {
             let is_met = call.stage == Stage::Met && call.ticket.is_none_or(|it| voter.is_served(it));

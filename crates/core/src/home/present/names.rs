@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::{CutName, LaneId, LogId, Offset, Position};
+use plait_protocol::Now;
 use plait_protocol::wire::unpublished::{Found, LastWrites, NameKey};
 use rustc_hash::FxHashMap;
 
@@ -20,14 +21,19 @@ struct Lane {
     distant: BTreeMap<LogId, Offset>,
 }
 
-#[derive(Default)]
 pub struct Names {
+    /// When the process started.
+    pub(super) since: Now,
     lanes: BTreeMap<LaneId, Lane>,
     /// The cut by which it last forgot.
     pruned_at: Option<CutName>,
 }
 
 impl Names {
+    pub fn new(cx: &Context) -> Self {
+        Self { since: cx.now(), lanes: BTreeMap::new(), pruned_at: None }
+    }
+
     pub fn note(&mut self, Position { lane, log, end }: Position, written: Written) {
         let (lane, session) = (self.lanes.entry(lane).or_default(), written.session);
         if written.may_wait_for_another_site {

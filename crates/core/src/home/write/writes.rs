@@ -78,7 +78,7 @@ impl Writes {
             modest_rate: 0.0,
             uploads: Uploads::default(),
             clearings: Clearings::default(),
-            unpublished: Names::default(),
+            unpublished: Names::new(cx),
         }
     }
 
