@@ -11,7 +11,7 @@ import time
 import plait
 import pytest
 from harness import PATIENCE, eventually, noise
-from known import IN_A_RACE, PROMISE
+from known import PROMISE
 from mounts import mounted, opened
 from test_known_issues import MIB, catch_up, own_cluster, partitioned, pytestmark  # noqa: F401
 

@@ -20,7 +20,6 @@ from ._saving import check_metadata
 from ._streams import Writer
 from .errors import (
     ConfigError,
-    DeniedError,
     Error,
     ExistsError,
     IsDirectoryError,

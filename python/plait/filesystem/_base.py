@@ -101,7 +101,7 @@ class Base(AbstractFileSystem):
         return self._sessions.on(container)
 
     def _fresh(self, container: str, *paths: str) -> SharedSession:
-        """The session, whose views now have every write that has returned at the site: to `paths`, if given."""
+        """The session, whose views now have the writes that have returned: to `paths`, if any are given."""
         fresh = self._call.fresh if self._call else {}
         if container not in fresh:
             fresh[container] = self._sessions.on(container), []
