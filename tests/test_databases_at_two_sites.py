@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import lmdb
 import pytest
 from harness import PATIENCE
+from known import KNOWN_ISSUE, PROMISE
 from mounts import mounted, opened
 from test_known_issues import catch_up, own_cluster, partitioned, token  # noqa: F401
 
@@ -39,10 +40,10 @@ def meet(*tops):
 
 
 @contextlib.contextmanager
-def two_mounts(cluster, container, tmp_path):
+def two_mounts(cluster, container, tmp_path, codes=(0, 0)):
     with (
-        mounted(cluster, "arden", container, tmp_path / "here") as here,
-        mounted(cluster, "brisk", container, tmp_path / "there") as there,
+        mounted(cluster, "arden", container, tmp_path / "here", code=codes[0]) as here,
+        mounted(cluster, "brisk", container, tmp_path / "there", code=codes[1]) as there,
     ):
         yield here, there
 
@@ -216,6 +217,52 @@ def test_the_loser_of_two_creations_damages_nothing_by_writing_on(own_cluster, o
     assert rows(here / "db") == rows(there / "db") == list(range(1, 20, 2))
     with own_cluster.connect("arden", container, after=token(there)) as session:
         assert [it.path for it in session.lost()] == ["db", "db"]
+
+
+@pytest.mark.parametrize("mode", ["delete", "wal"])
+def test_the_winner_of_two_creations_stays_whole_though_both_have_it_open(
+    own_cluster, container, tmp_path, mode
+):
+    with two_mounts(own_cluster, container, tmp_path, (1, 0)) as (here, there):
+        with contextlib.ExitStack() as closing:
+            with partitioned(own_cluster):
+                loser, winner = both = [
+                    closing.enter_context(connect(top / "db", 0)) for top in (here, there)
+                ]
+                for database in both:
+                    database.executescript(f"pragma journal_mode = {mode}; create table t(n, pad)")
+                for number in range(20):
+                    both[1 - number % 2].execute("insert into t values(?, zeroblob(2000))", [number])
+                loser.executescript("pragma cache_size = 1; begin; update t set pad = zeroblob(9000)")
+            meet(here, there)
+            if mode == "delete":  # The loser's journal shows, and must not be rolled back.
+                with pytest.raises(sqlite3.OperationalError, match="locked"):
+                    winner.execute("select n from t")
+                (there / "db-journal").unlink()
+            winner.execute("insert into t values(20, '')")
+            with pytest.raises(sqlite3.Error):
+                loser.executescript("commit; insert into t values(21, '')")
+        with own_cluster.connect("arden", container) as session:
+            catch_up(there, session.token())
+        assert rows(there / "db") == list(range(0, 21, 2))
+
+
+@KNOWN_ISSUE
+def test_the_loser_of_two_creations_spares_the_winners_wal(own_cluster, container, tmp_path):
+    start = "pragma journal_mode = wal", "create table t(n)"
+    with two_mounts(own_cluster, container, tmp_path) as (here, there):
+        with partitioned(own_cluster):
+            execute(here / "db", *start)
+            program = """if True:
+                import os, sqlite3, sys
+                (database := sqlite3.connect(sys.argv[1])).executescript(sys.argv[2])
+                os._exit(0)"""
+            script = ";".join([*start, "insert into t values(1)"])
+            subprocess.run([sys.executable, "-c", program, there / "db", script], check=True)
+            execute(here / "db", "insert into t values(2)")
+        meet(here, there)
+        assert execute(there / "db", "select name from sqlite_master") == [("t",)], PROMISE
+        assert rows(there / "db") == [1]
 
 
 def test_mounts_of_one_site_share_a_database_that_both_have_opened_empty(cluster, container, tmp_path):
