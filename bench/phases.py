@@ -153,9 +153,10 @@ def describe(report: Report, record: Report) -> Iterator[str]:
         [name, *(f"{it:.2f}" for it in (fmean(all), median(all), all[-1]))] for name, all in columns.items()
     )
     yield table(["Each second of the window", "Mean", "Median", "Most"], rows)
-    yield "Fullest disks against the median: " + ", ".join(
-        f"{it:.2f}" for it in fullest_disks(machines, record["sites"])
-    )
+    # The bare path keeps no files.
+    if report["files"]:
+        fullest = fullest_disks(machines, record["sites"])
+        yield "Fullest disks against the median: " + ", ".join(f"{it:.2f}" for it in fullest)
 
 
 def main() -> None:
