@@ -93,6 +93,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Reads go through the home node, which takes a shortcut when it can](read-path.md)
 - [Relieve a swamped node quickly](slow-partners.md)
 - [Runs towards 1.5 million writes a second](the-peak.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [S3: a stateless client that depends on the whole cut](s3.md)
 - [Shipping without a tail](shipping-without-a-tail.md)
 - [Short hints for deep directories](deep-paths.md)
@@ -104,7 +105,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The claims that no fix exists, and attempts to refute them](no-fix.md)
 - [The console](console.md)
 - [The cutter moves work off strained machines](balancing.md)
-- [A balancer that cannot run away](balancer-caps.md)
+- [Caps on the balancer](balancer-caps.md)
 - [The emulated WAN is a relay](emulated-wan.md)
 - [The faults that were known in 0.12.0, and where each stands](known-faults.md)
 - [The floor: a barrier in place of pins](floor.md)

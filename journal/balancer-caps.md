@@ -1,4 +1,4 @@
-# A balancer that cannot run away
+# Caps on the balancer
 
 ## The problem
 
@@ -50,3 +50,23 @@ These were not timed one by one. The second is weaker than it looks: a node that
 | With them | 29 | 609 | 148 | 31 | 31 | 31 | 29 | |
 
 With disks only half busy, the old rules recovered too. In a second script some machines look idle and others busy. The fullest disk held 1.50 times the median, and now holds 1.06 times.
+
+## On separate machines
+
+One set of 102 four-core machines ran these in order, each once, with every name checked and nothing wrong. *First* is the code of `ecbf663b`, and *final* that of `5926abff`, each before a rebase over other parts' fixes. Sound machines lost under a quarter of a core.
+
+| Build | Each, /s | s | Acknowledgement p50, p99, ms | p99 of sound machines, of calm seconds | p99 in the first minute, the last | Visibility p99, worst, s | Its first minute, its last | Fullest disks | Cores stolen |
+| --- | --: | --: | --- | --- | --- | --- | --- | --- | --: |
+| First | 3,000 | 170 | 10, 47 | 31, 25 | 43, 45 | 0.52, 1.7 | 0.51, 0.52 | 1.30, 1.24, 1.29 | 0.37 |
+| 0.13.0 | 3,000 | 170 | 11, 53 | | | 0.55, 2.8 | | 1.25, 1.38, 1.35 | 0.42 |
+| The bare path | 3,000 | 170 | 5, 51 | 15, 14 | 33, 61 | | | | 0.43 |
+| 0.13.0 | 4,400 | 100 | 15, 109 | | | 2.3, 5.3 | | 1.50, 1.36, 1.60 | 0.32 |
+| First | 4,400 | 100 | 16, 113 | 86, 70 | 78, 156 | 2.7, 5.8 | 1.1, 3.7 | 1.22, 1.29, 1.22 | 0.43 |
+| **Final** | 3,000 | 170 | 12, 61 | 35, 33 | 74, 57 | 0.65, 4.7 | 1.02, 0.59 | 1.27, 1.21, 1.12 | 0.47 |
+
+- **0.13.0 did not decline on these machines.** So these runs show that the caps cost little, and not that they cure. The evidence for that is the trial and the simulation.
+- We raised the load to provoke the cascade, and it did not come. Both builds missed the limit of visibility alike, and the run with caps got worse in its second half. Only the disks gained.
+- The first build's step was a 64th of the disk's size. These file systems show 252 GB and have 24 free, so no copy ever moved for space. The final build moved 55 to 90 for space at each site.
+- **On [498 machines](where-the-time-goes.md) the final build missed:** 311 ms, 6.1 s, and disks at 1.54. The last minute was over three times as slow as the first. The hosts took more, and the bare path had 7.2 s.
+
+Moves of late lanes have no cap but each lane's own back-off, since visibility waits for them. In the worst minute on 498 machines they were most of all moves. They are the first suspect if work still runs away.

@@ -119,7 +119,7 @@ Two of those on 15 were the first fresh runs of 60 s at this rate. Visibility ha
 
 ## 0.12.0
 
-It has the rules for [starved machines](starved-machines.md), and no other work on speed. [The results](../docs/results.md#separate-machines) have its figures. 510 machines were refused a third time.
+It has the rules for [starved machines](starved-machines.md), and no other work on speed. 510 machines were refused a third time.
 
 **The long run on 498 is the worst of the three at that size, and we do not know why.** These ran in order, on the same machines:
 
@@ -141,6 +141,10 @@ It has the rules for [starved machines](starved-machines.md), and no other work 
 
 Half the load did not shorten the tail. On 30 machines with 0.11.0, p99 was 38 ms at 3,000 a second each, and about 30 in the calm seconds at 1,500. The bare path had 29.
 There the machines that lost under 0.25 of a core had a p99 of 19 to 28 ms, and those that lost over 0.8 had 37 to 88.
+
+## 0.14.0
+
+On 102 machines the decline was the balancer's, and [its caps](balancer-caps.md) have those runs. [Where the time goes](where-the-time-goes.md) has the run on 498.
 
 ## To try
 
