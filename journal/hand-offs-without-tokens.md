@@ -48,7 +48,7 @@ A mount may repeat answers for 0.6 s after its watch was last heard, and a node 
 | --- | --- |
 | Wait those times out | 1.7 s whenever anything has arrived. |
 | A lease on the whole container, which `catch-up` recalls | A recalled lease is refused for about 2 s, so a prolog on each job would end all caching. It also needs the right to write, and misses mounts without leases. |
-| **Ask each node whether its watchers have passed the cut** | One exchange in the site. A mount asks for its next difference only after it has dropped the last, so no mount had to change. |
+| **Ask each node whether its watchers have passed the cut** | One exchange in the site. A mount asks for its next difference only after it has dropped the last. |
 
 The first is still the bound, for a node or a mount that is silent.
 
@@ -56,3 +56,20 @@ The first is still the bound, for a node or a mount that is silent.
 
 Its engine heard "failed" before the half output had arrived, removed nothing, and later took that for done. `--failure-token-file` is a file of its own, so that scripts which take the token file for success stay right.
 A job whose machine dies leaves no token, so the example then catches up.
+
+## What it costs
+
+Debug builds on a dev cluster, on a machine with a load of 60 to 130, so the counts say more than the times.
+
+| | Before | After |
+| --- | ---: | ---: |
+| Operations to unpack 600 files of 8 KB in a mount | 2,414 | 3,013 |
+| Syncs for that, with a timer that sent all closings every 20 ms | 2,750 to 2,936 | 3,016 to 3,188 |
+| The same, once each closing got its full 20 ms | 2,844 and 2,932 | 2,636 and 2,656 |
+
+Over a round trip of 40 ms, the median `catch_up` took 47 ms on an idle link, and 60 ms just after a put and with a standing mount. Waiting for that put's token took 26 ms, since it needs no question.
+
+## Wrong guesses
+
+- fsspec's recursive `get` was taken to be repeatable. Its first attempt made the target directory, so the second copied into that. A call now remembers what its target was.
+- A mount was taken to trust its watch for 0.6 s after the node's answer. It counted from when it [read that answer](bugs/views/a_woken_mount_trusted_an_old_answer_of_its_watch.md).

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import plait
@@ -42,6 +43,7 @@ def test_a_mount_that_stands_still_is_outwaited(cluster, container, arden, corve
             with ThreadPoolExecutor() as pool:
                 mount.send_signal(signal.SIGSTOP)
                 try:
+                    time.sleep(size % 2 * 0.3)  # Its watch then has an answer that says nothing has changed.
                     arden.put("f", bytes(size))
                     corvel.catch_up()
                     looking = pool.submit((top / "f").stat)

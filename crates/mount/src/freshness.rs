@@ -42,17 +42,19 @@ async fn watch_while_quiet(volume: &Volume, watcher: &Session) -> Result<()> {
     // The two sessions may have different homes, and the mount's must not be behind.
     volume.session.view_at(view, IDLE).await?;
     let since = Instant::now();
-    let mut events = Vec::new();
+    let mut wait = Duration::ZERO;
     loop {
+        // The answer may lie here while the mount stands still.
+        let due = Instant::now() + wait;
+        let events = watch.next_batch(Some(std::mem::replace(&mut wait, POLL))).await?;
         {
             let (mut state, now) = (volume.state.lock(), Instant::now());
             if now > state.last_used + IDLE || !events.iter().all(|event| state.cache.expects(event)) {
                 return Ok(());
             }
             if watch.reached().is_some() {
-                state.cache.trust.quiet = Some((since, now));
+                state.cache.trust.quiet = Some((since, now.min(due)));
             }
         }
-        events = watch.next_batch(Some(POLL)).await?;
     }
 }

@@ -82,7 +82,9 @@ impl Volume {
         let (mut swept, mut wait) = (Instant::now(), Duration::ZERO);
         {
             let watched = &mut self.state.lock().cache.watched;
-            (watched.run, watched.checked) = (Some(Run { since: swept, heard: swept }), unchecked);
+            // It counts only from its first difference, by which its node knows of it.
+            let heard = swept.checked_sub(WATCH_SILENCE).unwrap_or(swept);
+            (watched.run, watched.checked) = (Some(Run { since: swept, heard }), unchecked);
         }
         loop {
             let asked = self.now();
@@ -110,7 +112,8 @@ impl Volume {
                 difference = watch.first_page(gaps, wait) => difference?,
                 () = is_awaited, if !wait.is_zero() => continue,
             };
-            let heard = Instant::now();
+            // The answer may have lain here while the mount stood still.
+            let heard = Instant::now().min(asked.at + wait);
             let reports = self.read_difference(&watch, &mut difference).await?;
             let dropped = {
                 let (state, mut drops) = (&mut *self.state.lock(), Drops::default());
