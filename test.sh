@@ -210,6 +210,8 @@ other_python() {
     oldest=$(sed -n 's/.*"fsspec>=\([0-9.]*\)".*/\1/p' pyproject.toml)
     $venv/bin/pip install --quiet --disable-pip-version-check target/wheel/plait-*.whl "fsspec==$oldest" \
         --requirement <(grep -E '^(dask|pandas|pyarrow|pytest|zarr)' tests/requirements.txt)
+    # Its few workers have hundreds of short tests, so they do not wait for turns with the long ones.
+    new_pool "$(share 4 1)" 0
     pytest=$venv/bin/pytest in_memory run_pytest "$(share 4 1)" "not case" \
         tests/test_{fsspec,fsspec_{caches,errors,safety,transactions},processes,unsaved_files}.py \
         tests/test_python_{appends,files,leases,saving,saving_threads}.py
