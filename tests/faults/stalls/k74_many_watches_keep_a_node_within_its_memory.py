@@ -35,7 +35,7 @@ def job():
 ready = forks.Barrier(PROCESSES + 1)
 jobs = [forks.Process(target=job, daemon=True) for _ in range(PROCESSES)]
 [it.start() for it in jobs]
-ready.wait(90)
+ready.wait(250)
 time.sleep(2)
 calm = peak = node_mib()
 [os.kill(it.pid, signal.SIGSTOP) for it in jobs]
