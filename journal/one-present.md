@@ -43,6 +43,7 @@ opened: its first view has that, and after a loss it must be able to start over.
 - A node would need a barrier at its start, and then say that it knows all. That misses a node which is listed as down and still acknowledges beside a partner. The copies cover both.
 - Any copy of such a lane would have to count. But a tail that lies on one disk may never be sealed, and in a simulated restore every new session's read waited for it. Now it counts only while a node is silent or has just started.
 - A session's write could depend on its siblings' writes. Then one whose node was cut off from the cutter held back those of 29 others. Only reads follow them now.
+- A first view could leave all time-outs to its reads. At a node with two dead links no barrier ends, and even a plain writer's `publish` hung there. That asks nobody now, and a reader moves on after 3 s.
 - Each question would need a probe beside it, for other sites' writes that some node has shown. The answers' cuts say the same.
 - A write can be forgotten once the cut passes its offset. Its log may still be held back for the session's earlier writes in another lane, so it stays unless that log may wait for another site.
 

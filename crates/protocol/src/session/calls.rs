@@ -92,7 +92,10 @@ impl<W> Session<W> {
         self.send_call(now, (call, Basis { whole: waiter.is_none(), ..self.past.basis() }), deadline, waiter);
     }
 
-    fn send_call(&mut self, now: Now, (call, basis): (Call, Basis), deadline: Now, waiter: Option<W>) {
+    fn send_call(&mut self, now: Now, (call, mut basis): (Call, Basis), deadline: Now, waiter: Option<W>) {
+        // A wait for the session's own writes is no view, so a plain writer waits for nobody else's.
+        basis.fresh &=
+            !matches!(&call, Call::Read { at: At::Published(deps), read: Read::Nothing } if deps.is_empty());
         self.begin_waiting(now);
         self.next_id += 1;
         let (id, mut call) = (self.next_id, self.past.adapt(call));

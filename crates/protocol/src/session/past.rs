@@ -184,7 +184,7 @@ impl Past {
         if let Some(mark) = response.mark {
             let Basis { fresh, marks, own, .. } = &mut self.basis;
             // A grant says nothing of other names.
-            *fresh &= matches!(response.value, Value::Lock(_));
+            *fresh &= !basis.fresh || matches!(response.value, Value::Lock(_));
             self.horizon.views += u64::from(!marks.contains(&mark));
             // The new cut covers all marks of its basis, but perhaps not those of calls made meanwhile.
             marks.retain(|old| {

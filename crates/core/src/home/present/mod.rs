@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use plait_model::cut::EVERY_LOG;
 use plait_model::{Container, CutName, LaneId, NodeId, Offset, Path, SessionId};
-use plait_protocol::wire::client::{Basis, CallId, Value};
+use plait_protocol::wire::client::{Basis, CallId, Reply, Value};
 use plait_protocol::wire::peer::RequestId;
 use plait_protocol::wire::read_barrier;
 use plait_protocol::wire::round::Ticket;
@@ -64,6 +64,7 @@ struct Waiting {
     /// When it was last queued.
     queued: Now,
     stage: Stage,
+    has_sent_away: bool,
 }
 
 #[derive(Default)]
@@ -130,7 +131,16 @@ impl Present {
         let (ticket, since) = (basis.fresh.then(|| voter.draw_ticket(cx)), cx.now());
         self.calls.insert(
             caller,
-            Waiting { session, keys, basis, ticket, since, queued: since, stage: Stage::Queued },
+            Waiting {
+                session,
+                keys,
+                basis,
+                ticket,
+                since,
+                queued: since,
+                stage: Stage::Queued,
+                has_sent_away: false,
+            },
         );
         cx.wake_now();
     }
@@ -236,7 +246,16 @@ impl Present {
         self.advance_barrier(cx, voter);
         self.calls.retain(|&caller, call| {
             let is_met = call.stage == Stage::Met && call.ticket.is_none_or(|it| voter.is_served(it));
+            let holdup = || {
+                let is_late = call.stage == Stage::InBarrier && cx.now() >= call.since + GIVE_UP_AFTER;
+                self.read_barrier.as_ref().filter(|_| is_late)?.holdup(cx)
+            };
             if caller.1 == FIRST_VIEW {
+                // Another node may be better connected. At a stale one the reads fail, and say why.
+                if !call.has_sent_away && !voter.is_stale(cx) && holdup().is_some() {
+                    call.has_sent_away = true;
+                    cx.reply(caller.0, Reply::Leave);
+                }
                 prepared.extend(is_met.then_some(caller.0));
                 return !is_met;
             }
@@ -244,9 +263,9 @@ impl Present {
                 Some(response) => Ok(response),
                 None if cx.now() < call.since + GIVE_UP_AFTER => return true,
                 None if voter.is_stale(cx) => Err(voter.holdup(cx)),
-                None => match self.read_barrier.as_ref().and_then(|it| it.holdup(cx)) {
-                    Some(error) if call.stage == Stage::InBarrier => Err(error),
-                    _ => return true,
+                None => match holdup() {
+                    Some(error) => Err(error),
+                    None => return true,
                 },
             };
             cx.finish(caller, result);

@@ -112,6 +112,21 @@ fn questions_beside_a_dead_node_take_no_barrier() {
 }
 
 #[test]
+fn a_new_session_leaves_a_node_that_two_others_do_not_answer() {
+    unsettled_case(&[Shape::of(5)], async |sim| {
+        publish(sim, node(0, 2), "f", "data").await;
+        sim.world().lose(|from, to, message| {
+            let is_question = matches!(message, Message::Unpublished(_) | Message::ReadBarrier(_));
+            is_question && from == node(0, 4) && to.number < 2
+        });
+        let writer = open(sim, node(0, 4)).await;
+        writer.put("g", "data").await.unwrap();
+        sim.within(ms(300), writer.session.publish()).await.unwrap().unwrap();
+        assert_eq!(text(&writer, "f").await.unwrap(), "data");
+    });
+}
+
+#[test]
 fn a_barrier_serves_the_questions_that_are_lost() {
     case(&[THREE], async |sim| {
         let (writer, reader) = (open(sim, node(0, 0)).await, reader_at(sim, node(0, 2)).await);
