@@ -38,6 +38,21 @@ With more than two in a directory, one notice drops all its names. One lease for
 The sessions that one client file has opened on a container share their marks, positions and time, as a forked child inherits them. So a read waits for no cut. A new session takes nothing from before it
 opened: its first view has that, and after a loss it must be able to start over. Sessions with other credentials stay apart, since a revoked user's withheld write would stop their reads.
 
+## Costs
+
+Three nodes on one machine with a load of about 100 on 32 cores, development builds with assertions, three runs of each in turn. The noise is larger than most differences. Reads are of 4 KiB, and are medians of 151.
+
+| | Before | After |
+| --- | --- | --- |
+| `untar` of 400 files, s | 8.0, 10.0, 8.4 | 7.8, 7.0, 9.0 |
+| A mount's `O_CREAT`, write and close, ms | 12, 16, 15 | 17, 14, 18 |
+| S3's get, ms | 16, 7, 12 | 13, 9, 14 |
+| fsspec's `cat_file`, ms | 2.1, 1.1, 0.7 | 3.4, 2.3, 4.0 |
+| The same beside a plain writer of another name, ms | 7.6, 1.3, 2.6 | 6.2, 3.8, 5.4 |
+| fsspec's `ls`, ms | 9, 7, 7 | 10, 4, 7 |
+
+Those reads made a `stat` of every step of the name, which no fast path serves. They now make one of the name alone, and that was not timed. A read takes as many round trips as before, with the question in place of the probe, and one more request beside it.
+
 ## Wrong guesses
 
 - A node would need a barrier at its start, and then say that it knows all. That misses a node which is listed as down and still acknowledges beside a partner. The copies cover both.
