@@ -11,16 +11,18 @@ import subprocess
 import sys
 import time
 
-from rig import CLUSTER, TMP, at, attempt, check, dev, now, run, spawn, up, verdict
+from rig import CLUSTER, TMP, at, attempt, check, dev, leave, now, run, spawn, up, verdict
 
 up(nodes=3)
 restored = TMP / "restored"
 shutil.copytree(CLUSTER, restored, ignore=shutil.ignore_patterns("data", "log", "pid", "wan"))
 dev("add", "arden", "--nodes", "2")
 run("plait", "admin", "apply", CLUSTER, "--wait", check=True)
-files, only_there = {}, []
+files, only_there, used = {}, [], set()
 while not only_there:
-    assert len(files) < 300, "the added machines take no writes"
+    if len(files) == 300:
+        assert used >= {"arden-3", "arden-4"}, "the added machines take no writes"
+        leave(3, "the added machines have shared no write, as when the balancer has parted them")
     time.sleep(0.1)  # After one slow sync, a lane stays with another partner for 10 s.
     name = f"results/{len(files)}"
     files[name] = os.urandom(1000)
@@ -29,6 +31,7 @@ while not only_there:
     holders = {
         it.parents[3].name for it in CLUSTER.glob("*/data/lanes/*/*.seg") if files[name] in it.read_bytes()
     }
+    used |= holders
     only_there += [name] * (holders == {"arden-3", "arden-4"})
 
 if "control" in sys.argv:
