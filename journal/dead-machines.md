@@ -78,4 +78,7 @@ Counted from the code, and not timed. A plain write costs two look-ups in a smal
 ## How it was checked
 
 Seeds from 10,000,000,000 keep machines away, let pairs and majorities write apart, roll one node back to any earlier snapshot, and check every token of the site. At their end machines die in turn, with restarts
-between, and each must leave tokens working. `planted.toml` has a bug for each of the rules above.
+between, and each must leave tokens working. 500 of them passed.
+
+`planted.toml` has five bugs in these rules. The scripts catch three. The other two let a node pair with an excluded one, or before it was admitted, and pass: the absent node
+always hears of its exclusion in time, and holds back by itself. Runs that lose those messages catch both.
