@@ -1,6 +1,6 @@
 # Open findings
 
-Faults that reading or the simulation has suggested. No test shows them, unless one is named. The [README](../docs/known-issues.md) has the others,
+Faults that reading or the simulation has suggested. No test shows them, unless one is named. [The known issues](../docs/known-issues.md) have the others,
 and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Data
@@ -10,10 +10,13 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 - Of a Python file that is never finalised, what a compressor or a foreign wrapper still buffers is not kept. The process fails.
 - A disk that was replaced under 0.12.0 gets the note of a departure at its upgrade. By reading, it then does not join old copies that have a write's only copy.
 - A displaced file with two users' appends belongs to its first writer, who can dismiss both.
-- By reading, an interrupted `declare-lost` never makes the `before-loss` snapshots that it had put off, and salvage is skipped if the last range was never shown.
+- By reading, `declare-lost` skips salvage if the last range was never shown.
+- By reading, a move that is abandoned leaves `topology.moving` in the deployment directory. The same move then passes later without stopping the old machine, if its `moved-to` was deleted.
 
 ## Answers
 
+- `session.view().get()` can read a part of another site's finished file. By reading, the "MiB to go" of `plait catch-up` count other containers' bytes too.
+- Another mount's rename of a hard link once gave `ESTALE` to a writer of the other name. A `chmod` that had crossed a link once lacked at the other name after `touch`.
 - A cut-off site once called other sites' new cuts expired, just after a site was added back. A mount's directory rename gave `EINVAL` twice beside other renames and faults. Neither was reproduced.
 - By reading, a slow `open` through a cache can put older bytes under a name that `open_local` has just given to another process.
 - `plait lost` can list appends to a removed name of a hard link, though the other name shows them.
@@ -27,6 +30,7 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Progress
 
+- `added_site_outlives_the_others` failed in 1 of 39 runs, at a load average of 110 on 32 cores: a read timed out 15 s after `declare-lost --unfilled` had succeeded. That was not traced.
 - With two of five nodes absent after a power cut, no index replica became ready for four minutes, in 2 of 7 runs.
 - Two nodes were moved onto empty disks while an old machine kept running, and the site did not recover. That was seen once.
 - By reading, two renames that cross can each hold one claim of links and wait for the other.
@@ -79,6 +83,15 @@ and the operator retires a site that a new cluster never met. The other six, suc
 | 40012543, 40022649 at `eed5958d` | A retirement [ends an early session needlessly](bugs/stalls/an_early_session_outlasts_a_retired_sites_write_that_it_never_saw.md). It has a marked test. |
 | 41002010 at `eed5958d` | Two of a site's disks are emptied, the third node is down, and the operator vouches falsely before any site has answered. The site shows an old view as it fills, and publishes a rename of bytes that were freed. That is K19's open part, and has no scripted test. One script, which held back the delete's lane as the site filled, did not show it: the rename waited. |
 | 40009677 at `0bf41153` | A site stays 8 bytes short of copies. Every node had freed those two writes, which a later truncation had taken. After a restart, holders seek them as archived, and cannot give up while a destroyed site is unretired. No file needs them. They probably turned void after they were freed, but seven scripts of that did not show it. |
+
+Of 10,000 more seeds, four fail at `b06cb423`.
+
+| Seed | What fails |
+| --- | --- |
+| 9305023 | A cache is behind a recall. Two of three disks were rolled back and vouched for while the third node was down. That took both copies of the writer's earlier appends, so the recalled one is held back, and no read could show it. The oracle's `may_have_lost` looks only at the write itself, and not at its causes. It is not changed yet. |
+| 9307975 | A retirement ends an early session. It is probably the needless end above, but was not traced. |
+| 9302351 | A site that never restarted gives no views beside one paused node of three. Not traced. |
+| 9308491 | An early session's write is not acknowledged at a site that was restored and vouched for. Not traced. |
 
 Three older failures have fixes with tests of their own, but were not replayed with them, since the traces have moved.
 
