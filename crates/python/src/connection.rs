@@ -323,7 +323,10 @@ impl Connection {
 
     fn copy(&self, py: Python<'_>, src: &[u8], dst: &[u8]) -> PyResult<()> {
         let session = self.0.get(py)?;
-        block(py, async { session.cp(session.source_of(src).await?, dst).await })
+        let copy = |reader: plait_client::Reader| async move {
+            reader.session().cp(session.source_of(src).await?, dst).await
+        };
+        block(py, session.latest().whole(copy))
     }
 
     fn upload(&self, py: Python<'_>, path: &[u8], attrs: AttrFields, occupant: &str) -> PyResult<Upload> {

@@ -161,7 +161,11 @@ impl Reader {
 
     /// That of what `path` leads to.
     fn identity(&self, py: Python<'_>, path: &[u8]) -> PyResult<String> {
-        block(py, self.0.get(py)?.find(path, Last::Follow)).map(|stat| version::identity(&stat))
+        let view = self.0.get(py)?;
+        block(py, async {
+            let stat = view.find(path, Last::Follow).await?;
+            view.check_whole(vec![&stat]).await.map(|()| version::identity(&stat))
+        })
     }
 
     fn readlink<'py>(&self, py: Python<'py>, path: &[u8]) -> PyResult<Bound<'py, PyBytes>> {

@@ -29,6 +29,7 @@ from ._layers import at_one_cut, layers
 from ._local import name_beside
 from ._patterns import is_one
 from ._reads import NO_FILE, Bound
+from ._whole import until_whole
 
 held: "weakref.WeakValueDictionary[tuple[str, str], Any]" = weakref.WeakValueDictionary()
 """The last file that a transaction has held back, by its copy and its name. `simplecache` reads that."""
@@ -134,6 +135,16 @@ class _Copies:
         return file
 
 
+def _with_copies(cache: Any, read: Callable[[Any, _Copies], Any], gives_names: bool = False) -> Any:
+    """`read` starts over if more of a file arrives from another site."""
+
+    def attempt(asked: Any) -> Any:
+        with at_one_cut(cache, asked) as fixed, contextlib.closing(_Copies(cache, fixed, gives_names)) as it:
+            return read(fixed, it)
+
+    return until_whole(attempt)
+
+
 def _cat(
     cache: Any,
     path: Any,
@@ -143,7 +154,8 @@ def _cat(
     **options: Any,
 ) -> Any:
     path = list(path) if isinstance(path, Iterator) else path
-    with at_one_cut(cache) as fixed, contextlib.closing(_Copies(cache, fixed)) as copies:
+
+    def read(fixed: Any, copies: _Copies) -> Any:
         names = fixed.expand_path(path, recursive=recursive, maxdepth=options.get("maxdepth"))
         if recursive:
             names = [name for name in names if not fixed.isdir(name)]
@@ -151,9 +163,11 @@ def _cat(
         how = [(options.get("start"), options.get("end"))], "raise" if is_single else on_error
         callback.set_size(len(names))
         found = {name: copies.read(name, *how)[0] for name in callback.wrap(names)}
-    if is_single:
-        return found[names[0]]
-    return {name: it for name, it in found.items() if isinstance(it, bytes) or on_error != "omit"}
+        if is_single:
+            return found[names[0]]
+        return {name: it for name, it in found.items() if isinstance(it, bytes) or on_error != "omit"}
+
+    return _with_copies(cache, read)
 
 
 def _cat_ranges(
@@ -164,8 +178,9 @@ def _cat_ranges(
     ranges = defaultdict(list)
     for path, start, end in zip(paths, starts, ends, strict=True):
         ranges[path].append((start, end))
-    with at_one_cut(cache) as fixed, contextlib.closing(_Copies(cache, fixed)) as copies:
-        found = {path: iter(copies.read(path, bounds, on_error)) for path, bounds in ranges.items()}
+    found = _with_copies(
+        cache, lambda _, copies: {path: iter(copies.read(path, it, on_error)) for path, it in ranges.items()}
+    )
     return [next(found[path]) for path in paths]
 
 
@@ -196,8 +211,7 @@ def open_current(cache: Any, path: str, **options: Any) -> Any:
     if not isinstance(cache, cached.WholeFileCacheFileSystem):
         return _past_blocks(cache, [path]).open(cache._strip_protocol(path), "rb", **options)
     wrap_compressors()
-    with at_one_cut(cache) as fixed, contextlib.closing(_Copies(cache, fixed, gives_names=True)) as copies:
-        return copies.open(path)
+    return _with_copies(cache, lambda _, copies: copies.open(path), gives_names=True)
 
 
 def guard_cached_reads() -> None:

@@ -8,6 +8,7 @@ from typing import Any
 from fsspec.implementations.cached import CachingFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 
+from .. import _native
 from ._base import Base, is_ours
 from ._transaction import CheckedTransaction
 
@@ -42,13 +43,15 @@ def joining(fs: Any, transaction: Any) -> Any:
 
 
 @contextlib.contextmanager
-def at_one_cut(fs: Any) -> Iterator[Any]:
-    """A stand-in for any layer, whose reads of a container all use one view."""
+def at_one_cut(fs: Any, asked: _native.Asked) -> Iterator[Any]:
+    """A stand-in for any layer, whose reads of a container all use one view, and are of whole files."""
     if isinstance(fs, DirFileSystem | CachingFileSystem):
-        with at_one_cut(fs.fs) as below:
+        with at_one_cut(fs.fs, asked) as below:
             yield _stand_in(fs, fs=below)
     else:
         with fs._at_one_cut() if isinstance(fs, Base) else contextlib.nullcontext(fs) as lowest:
+            if isinstance(lowest, Base) and lowest._call:
+                lowest._call.asked = lowest._call.asked or asked
             yield lowest
 
 

@@ -1,10 +1,7 @@
-# xfail
-# also: control
 """A job at Arden closes a file whose end is still on a slow link. A reader at Brisk opens it through one of fsspec's caches of
-whole files, and must get all of it. The control has no cache."""
+whole files, and must get all of it."""
 
 import os
-import sys
 
 import fsspec
 from commands import until
@@ -19,9 +16,7 @@ for cache in "simplecache", "filecache":
         assert until(lambda: attempt(lambda: brisk.stat(cache).size) == 5, 60)
         (here / "ahead").write_bytes(os.urandom(6_000_000))
         file.write(b"end")
-    url, options = f"plait://c/{cache}", {}
-    if "control" not in sys.argv:
-        url, options = f"{cache}::{url}", {cache: {"cache_storage": str(TMP / cache)}}
+    url, options = f"{cache}::plait://c/{cache}", {cache: {"cache_storage": str(TMP / cache)}}
     with fsspec.open(url, **options) as file:
         got = file.read()
     check(cache, got == b"startend", got)

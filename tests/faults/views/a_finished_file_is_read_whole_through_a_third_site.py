@@ -1,19 +1,15 @@
-# xfail
-# also: control
 """The link between Arden and Brisk is down, and Corvel passes their traffic on. A job at Arden reads a large new input, writes the
 end of its output, and closes that. Arden answers Brisk's question and the input keeps arriving, so a reader at Brisk must
-get all of the output. In the control the link is up."""
+get all of the output."""
 
 import os
-import sys
 
 from commands import until
 from rig import TMP, at, attempt, check, dev, mount, up, verdict
 
 up("--mbit", "8", "--rtt", "20", sites="arden,brisk,corvel")
 here, there = mount("c"), mount("c", TMP / "there", "brisk")
-if "control" not in sys.argv:
-    dev("partition", "arden", "brisk")
+dev("partition", "arden", "brisk")
 with open(here / "output", "wb", buffering=0) as file:
     file.write(b"start")
     assert until(lambda: attempt(lambda: (there / "output").stat().st_size) == 5, 60)

@@ -1,5 +1,5 @@
 # xfail
-# also: copy; xfail
+# also: copy
 # also: link; xfail
 # also: link-and-remove; xfail
 # also: linked-while-open; xfail

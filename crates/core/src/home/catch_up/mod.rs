@@ -118,6 +118,10 @@ impl CatchUps {
         let awaits_caches = subject == Subject::Container;
         let ask = |(site, goal): (SiteId, Option<Deps>)| {
             if goal.is_some() {
+                // Without a link of its own to that site, only an answer shows that it is still there.
+                if !cx.directory().contacts().get(&site).is_some_and(|it| it.reachable && it.straight) {
+                    self.questions.ask(caller, site, container, &subject);
+                }
                 return (site, goal.map(Outcome::Goal));
             }
             self.questions.ask(caller, site, container, &subject);
