@@ -372,7 +372,7 @@ impl Home {
             self.reads.begin(cx, voter, reading.into());
         }
         self.catch_ups.advance(cx, voter, &mut self.reads);
-        self.present.advance(cx, voter).into_iter().for_each(|conn| self.reads.prepared(conn));
+        self.present.advance(cx, voter).into_iter().for_each(|conn| self.reads.prepared(cx, voter, conn));
         self.reads.advance(cx, voter, primaries);
         self.gatherings.advance(cx, voter);
         self.doubts.advance(cx, voter);

@@ -144,9 +144,14 @@ impl Reads {
         }
     }
 
-    pub fn prepared(&mut self, conn: ConnId) {
+    /// Only this connection's reads are tried again, since a lap of all watches takes long.
+    pub fn prepared(&mut self, cx: &mut Context, voter: &Voter, conn: ConnId) {
         self.unprepared.remove(&conn);
-        self.tried = Default::default();
+        let waiting = [&mut self.parked, &mut self.subscribed]
+            .map(|all| Vec::from_iter(all.extract_if(caller::all_on(conn), |_, reading| reading.is_first())));
+        for (_, reading) in waiting.into_iter().flatten() {
+            self.try_start(cx, voter, reading);
+        }
     }
 
     fn subscribe(&mut self, cx: &mut Context, reading: Box<Reading>) {
