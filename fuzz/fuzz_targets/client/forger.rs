@@ -220,6 +220,7 @@ impl<'a> Forger<'a> {
             locks: if self.pick(16)? == 15 { self.few(Self::grant)? } else { Vec::new() },
             staged_before: if self.pick(16)? == 15 { self.near(0)? } else { 0 },
             is_awaited: self.flag()?,
+            is_unfinished: self.flag()?,
         })
     }
 
