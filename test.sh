@@ -239,7 +239,7 @@ touch "$logs/failed" "$logs/times"
 case "${1:-all}" in
     all)
         build_for_python
-        all_of_rust --test-threads "$(share 8 1)" &
+        all_of_rust --test-threads "$(share 14 1)" &
         start python_linters
         pool_of_tests
         last_tests

@@ -33,6 +33,23 @@ That run had one failure of the product's: a call took 1.88 s against a limit of
 
 Clusters are in `/dev/shm` unless a test is about disks. They took up to 6 GB there.
 
+## A whole run
+
+The first run in a fresh clone shared its 32 cores with other work, at a load of 90 to 180. So these times are upper bounds. Its pool admitted 20 tests, and from minute 16 on 36.
+
+| Phase | From | To |
+| --- | --- | --- |
+| System packages | | 15 s before |
+| Python's tools, beside the command's build | 0:00 | 9:49 |
+| The module and the wheel | 9:49 | 11:26 |
+| The pool, with 3,386 tests | 11:26 | 26:46 |
+| The build of the Rust tests, which got almost no idle time | 11:26 | 27:31 |
+| Timed tests | 26:46 | 31:03 |
+| Rust tests | 27:31 | 37:38 |
+| Rust linters, and then planted bugs | 27:31 | 38:27 |
+
+The Rust tests took 10 minutes on 8 threads, so they now get 14. The tests of the other Python waited for turns behind long cases, so they now pass the gate.
+
 ## Traps
 
 - A new mount namespace copies every FUSE mount that it sees, so other tests' servers did not end at their unmount. Each worker now has its own.
