@@ -147,7 +147,8 @@ impl Balancer {
         let is_suspect = |node| culprits.iter().any(|it| it.is_suspect && it.strain.node == node);
         self.relief.expire(cx.now());
         for strain in nodes.iter().filter(|it| it.is_swamped || is_suspect(it.node)) {
-            sheds.extend(self.relief.grant(cx.now(), strain.node, &duties).map(|shed| (strain, shed)));
+            let granted = self.relief.grant(cx.now(), strain.node, is_suspect(strain.node), &duties);
+            sheds.extend(granted.map(|shed| (strain, shed)));
         }
         for strain in nodes.iter().filter(|_| is_due) {
             let is_strained = nodes.last().is_some_and(|to| strain.is_well_above(to));

@@ -36,13 +36,15 @@ impl Relief {
         self.emptied.contains_key(&node) || self.trimmed.contains_key(&node)
     }
 
-    pub fn grant(&mut self, now: Now, node: NodeId, duties: &Duties) -> Option<Shed> {
-        if !self.emptied.contains_key(&node) {
+    /// One that `holds_up` a lane gets no second chance, since other sites' readers would wait for that.
+    pub fn grant(&mut self, now: Now, node: NodeId, holds_up: bool, duties: &Duties) -> Option<Shed> {
+        let has_room = self.emptied.len() < most_relieved(duties.nodes);
+        if !(self.emptied.contains_key(&node) || (holds_up && has_room)) {
             if self.trimmed.get(&node).is_some_and(|&at| now < at + TRIMMED_FOR.0) {
                 return None;
             }
             let count = duties.count(node);
-            if count >= duties.mean() || self.emptied.len() >= most_relieved(duties.nodes) {
+            if count >= duties.mean() || !has_room {
                 self.trimmed.insert(node, now);
                 return Some(Shed::Several(count.saturating_sub(duties.mean()).max(LEAST_TRIM)));
             }
