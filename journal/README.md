@@ -135,3 +135,4 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Witnesses, and the proof before a command destroys](witnesses.md)
 - [Writers' logs share lanes, and their indexes are merged on arrival](logs-share-lanes-indexes-merge-on-arrival.md)
 - [Writes through a mount and fsspec: fewer trips and wake-ups](writes-through-a-mount.md)
+- [Work that is built, and not released](not-released.md)

@@ -15,6 +15,8 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Answers
 
+- A mount that had just woken from `SIGSTOP` gave `ENOENT` for an existing file in four runs of one batch. About 800 more tries did not show it.
+- [The one present](one-present.md) has gaps without tests. An untraced mount can give `ENOENT` for an open without `O_CREAT`, and `restore` recalls no lease on a new directory's parent. A listed link's target outside its directory can lag. By reading, a mount shows a container whose first write is held back as empty.
 - `session.view().get()` can read a part of another site's finished file. By reading, the "MiB to go" of `plait catch-up` count other containers' bytes too.
 - Another mount's rename of a hard link once gave `ESTALE` to a writer of the other name. A `chmod` that had crossed a link once lacked at the other name after `touch`.
 - A cut-off site once called other sites' new cuts expired, just after a site was added back. A mount's directory rename gave `EINVAL` twice beside other renames and faults. Neither was reproduced.
@@ -30,6 +32,8 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Progress
 
+- In `test_open_files_names_and_locks_hold_while_nodes_die_and_holders_stall`, one write to a mount took 7.9 s at a load average of 110. All three mounts had slow calls from before the first fault. About 20 more runs passed, and it was not traced.
+- Seed 9401038 failed while exclusions were being built: a new cluster waits for a site that is cut off. By its trace the oracle lacks an excuse.
 - `added_site_outlives_the_others` failed in 1 of 39 runs, at a load average of 110 on 32 cores: a read timed out 15 s after `declare-lost --unfilled` had succeeded. That was not traced.
 - With two of five nodes absent after a power cut, no index replica became ready for four minutes, in 2 of 7 runs.
 - Two nodes were moved onto empty disks while an old machine kept running, and the site did not recover. That was seen once.
