@@ -7,8 +7,8 @@ use plait_model::incarnation::{Incarnation, Write};
 use plait_model::{Change, OrderKey, Position, SessionId};
 
 use crate::error::Result;
-use crate::fold::Mask;
 use crate::key;
+use crate::mask::Mask;
 use crate::record::{self, Record};
 use crate::table::{Cursor, Table};
 
@@ -52,9 +52,7 @@ impl End {
             Verb::ToFile { born, how: Amends::Rewrite } => Ending::Rewritten(Some(born)),
             Verb::ToFile { born, how: Amends::TruncateToZero } => Ending::Truncated { born, last: key },
             Verb::MovedAway => {
-                let mut mask = Mask::default();
-                mask.add(key, Record::decode(key, position, value)?.change.moved()?);
-                Ending::Moved(mask)
+                Ending::Moved(Mask::of(key, Record::decode(key, position, value)?.change.moved()?))
             }
             _ => return None,
         };

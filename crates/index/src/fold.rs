@@ -5,13 +5,14 @@ use std::ops::Range;
 
 use plait_model::byte_mask::ByteMask;
 use plait_model::change::meta_bytes;
-use plait_model::incarnation::{self, Incarnation, Write};
+use plait_model::incarnation::{Incarnation, Write};
 use plait_model::origin::{Identity, rename_tag};
 use plait_model::query::{Lineage, Stat};
-use plait_model::ties::{History, Relisting, Ties};
 use plait_model::unfinished::{OpenWriters, is_closing};
-use plait_model::{Block, Change, Kind, Meta, Moved, OrderKey, Path, Piece, Ranges, SessionId, Time, limits};
+use plait_model::ties::{History, Relisting, Ties, digest};
+use plait_model::{Block, Change, Kind, Meta, OrderKey, Path, Piece, Ranges, Time, limits};
 
+use crate::mask::Mask;
 use crate::record::Record;
 
 /// Metadata that a file can gather through attribute changes. Keys that would pass it are not set.
@@ -20,69 +21,23 @@ const META_BYTES: usize = 16 * limits::META;
 /// Where sizes stop. No write may name an offset beyond [`limits::FILE`], but appends can pass it, and are kept whole.
 const LONGEST: u64 = 4 * limits::FILE;
 
-/// A mask tells so many renames apart.
-const RENAMES: usize = 64;
-
-/// The operations that renames carried away. A rename hides only operations below its own key, and
-/// never another rename.
-#[derive(Clone, Debug, Default)]
-pub struct Mask {
-    pub through: Option<OrderKey>,
-    seen: BTreeMap<SessionId, Time>,
-    /// For the first few renames that were added, each one's key and the last operation that it names.
-    renames: Vec<(OrderKey, OrderKey)>,
-}
-
-impl Mask {
-    pub fn add(&mut self, key: OrderKey, moved: &Moved) {
-        self.through = self.through.max(moved.through.min(Some(key)));
-        let last = moved.seen.iter().max().filter(|_| self.renames.len() < RENAMES);
-        self.renames.extend(last.map(|&last| (key, last)));
-        for seen in &moved.seen {
-            let latest = key.time.checked_sub(u64::from(seen.session >= key.session));
-            if let Some(time) = latest.min(Some(seen.time)) {
-                let highest = self.seen.entry(seen.session).or_default();
-                *highest = time.max(*highest);
-            }
-        }
-    }
-
-    pub fn hides(&self, key: OrderKey) -> bool {
-        Some(key) <= self.through || self.seen.get(&key.session).is_some_and(|&time| key.time <= time)
-    }
-
-    /// Whether it hides the beginning of the file that a write names, perhaps by an [alias](incarnation::alias).
-    pub fn takes_file(&self, born: OrderKey) -> bool {
-        let (lowest, is_meant) =
-            (incarnation::around(born).start().session, |key| incarnation::are_aliases(key, born));
-        self.through.is_some_and(|through| born <= through || is_meant(through))
-            || (self.seen.range(lowest..=born.session))
-                .any(|(&session, &time)| born.time <= time && is_meant(OrderKey { session, ..born }))
-    }
-
-    /// The highest key of this session that it hides by name.
-    pub fn last_of(&self, session: SessionId) -> Option<OrderKey> {
-        self.seen.get(&session).map(|&time| OrderKey { time, session })
-    }
-
-    /// The highest key that it hides.
-    pub fn highest(&self) -> Option<OrderKey> {
-        self.seen.iter().map(|(&session, &time)| OrderKey { time, session }).max().max(self.through)
-    }
-
-    /// The earliest rename that took an operation after the one at `key`, which it does not hide.
-    fn first_to_leave(&self, key: OrderKey) -> Option<OrderKey> {
-        self.renames.iter().filter(|(_, last)| *last > key).map(|&(rename, _)| rename).min()
-    }
-
-    pub fn sessions(&self) -> usize {
-        self.seen.len()
-    }
-}
-
 /// Whether nothing older than this change matters, apart from a directory that it [spares](Record::spares_directory).
 pub fn resets(change: &Change) -> bool {
     matches!(change, Change::Put { .. } | Change::Delete)
+}
+
+/// Whether the record has the key of a later part of the operation that began its file.
+fn is_part(record: &Record, began: OrderKey) -> bool {
+    record.key.time == began.time && record.key.session.wrapping_sub(began.session) <= u8::MAX.into()
+}
+
+/// Whether the file's [`History`] does not tell of its writes up to this record, so that no other may sort among them.
+pub fn sets_history(record: &Record, began: Option<OrderKey>) -> bool {
+    let is_put = matches!(record.change, Change::Put { .. });
+    let is_later_part = began.is_some_and(|began| record.key != began && is_part(record, began));
+    is_put
+        || (is_later_part && !record.is_resent)
+        || Relisting::of(&record.change).is_some_and(|it| it.new.history.is_some())
 }
 
 /// All of a path's state that decides where an operation's bytes go.
@@ -112,8 +67,9 @@ impl Edit {
 
 impl Shape {
     /// Whether a change for the file that began at `born` applies here, or is void.
-    pub fn admits(&self, born: OrderKey, change: &Change, mask: &Mask) -> bool {
-        self.file.admits(Write { born, has_offset: change.has_offset(), is_renamed: mask.takes_file(born) })
+    pub fn admits(&self, born: OrderKey, Record { change, is_resent, .. }: &Record, mask: &Mask) -> bool {
+        let has_offset = change.has_offset() && !is_resent;
+        self.file.admits(Write { born, has_offset, is_renamed: mask.takes_file(born) })
             && (self.regular || matches!(change, Change::SetAttrs { .. }))
     }
 
@@ -148,7 +104,8 @@ impl Shape {
             Change::ToFile { .. } | Change::RewriteAs { .. } | Change::SetDir { .. } => return None,
             Change::Unsaved(_) | Change::Dismiss(_) | Change::DeleteFile => return None,
             Change::PutInParts { .. } | Change::DepartedInParts { .. } => return None,
-            Change::Departed(_) | Change::DepartedWith { .. } => return None,
+            Change::Departed(_) | Change::DepartedWith { .. } | Change::DepartedTo { .. } => return None,
+            Change::PutAndResend { .. } | Change::Resend(_) => return None,
         };
         let written = at.min(LONGEST)..at.saturating_add(len).min(LONGEST);
         let edit = Edit { was: end, erased: kept..self.size, size: kept.max(written.end), written };
@@ -195,6 +152,8 @@ pub struct Inode {
     /// A hash of their keys. A rename and a late append can change the bytes and nothing else here.
     digest: u64,
     digests: Option<Box<str>>,
+    /// The last record that [has set its history](sets_history), and that history.
+    pub base: Option<(OrderKey, History)>,
     open_writers: OpenWriters,
 }
 
@@ -222,8 +181,14 @@ impl Inode {
             writes: 0,
             digest: 0,
             digests: None,
+            base: None,
             open_writers: OpenWriters::default(),
         }
+    }
+
+    /// See [`Stat::history`].
+    pub fn history(&self) -> History {
+        self.ties.history.unwrap_or(History { since: 0, writes: self.writes, digest: self.digest })
     }
 
     pub fn into_stat(self, path: Path) -> Stat {
@@ -285,12 +250,6 @@ impl Inode {
     }
 }
 
-/// Adds an operation to the hash of those before it.
-pub fn digest(before: u64, key: OrderKey) -> u64 {
-    let key = u128::from(key.time) << 64 | u128::from(key.session);
-    xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), before)
-}
-
 #[derive(Clone, Debug, Default)]
 pub struct State {
     pub inode: Option<Inode>,
@@ -300,6 +259,16 @@ pub struct State {
 impl State {
     /// Applies the next operation, and takes its metadata.
     pub fn apply(&mut self, record: &mut Record) -> Option<Edit> {
+        let is_base =
+            !matches!(record.change, Change::Resend(_)) && sets_history(record, self.shape.file.began);
+        let edit = self.change(record);
+        if let Some(inode) = self.inode.as_mut().filter(|_| is_base) {
+            inode.base = Some((record.key, inode.history()));
+        }
+        edit
+    }
+
+    fn change(&mut self, record: &mut Record) -> Option<Edit> {
         if is_closing(&record.change) {
             self.inode.iter_mut().for_each(|inode| inode.open_writers.note_closing(record.key.session));
             return None;
@@ -314,8 +283,10 @@ impl State {
         }
         let (continues, is_by_path) = (self.shape.regular, record.to_file.is_none());
         let edit = self.shape.apply(record);
+        let (first_key, is_resent) = (record.first_key(), record.is_resent);
+        let is_with_put = self.shape.file.began.is_some_and(|began| is_part(record, began));
         let (key, change) = (record.key, &mut record.change);
-        let mut mtime = i64::try_from(key.time).unwrap_or(i64::MAX);
+        let mut mtime = i64::try_from(first_key.time).unwrap_or(i64::MAX);
         match change {
             Change::Put { attrs, .. } => {
                 let inode = self.inode.insert(Inode::new(attrs.kind, key));
@@ -345,7 +316,7 @@ impl State {
             Change::SetAttrs { mode, mtime, meta } => {
                 let meta = std::mem::take(meta);
                 if let Some(inode) = &mut self.inode {
-                    inode.last = key;
+                    inode.last = inode.last.max(key);
                     inode.mode = mode.unwrap_or(inode.mode);
                     if let Some(mtime) = *mtime {
                         inode.mtime = mtime;
@@ -366,9 +337,14 @@ impl State {
             inode.digests = plait_model::digests::take(&mut inode.meta).or(inode.digests.take());
         }
         if let (Some(inode), Some(edit)) = (&mut self.inode, &edit) {
+            // The put that lists a write has the attributes which the file had after it.
+            let is_listed = is_resent && is_with_put && inode.put.is_some();
+            inode.size = edit.size;
+            if !is_listed {
+                inode.mtime = if first_key < inode.born { mtime.max(inode.mtime) } else { mtime };
+                inode.last = inode.last.max(key);
+            }
             open_at.into_iter().for_each(|site| inode.open_writers.note_write(key.session, site));
-            (inode.size, inode.mtime) = (edit.size, mtime);
-            inode.last = key;
             let Incarnation { rewritten, readmitted, .. } = self.shape.file;
             // Otherwise writers name an undone rename.
             if rewritten >= inode.rewritten {
@@ -379,22 +355,20 @@ impl State {
                 inode.joined = Some(key.time);
             }
             // The later parts of a link or a rename are in the history that its put has brought.
-            if key.time != inode.born.time {
-                if let Some(History { writes, digest: hash, .. }) = &mut inode.ties.history {
-                    (*writes, *hash) = (writes.saturating_add(1), digest(*hash, key));
-                }
-                // A write by path reaches no other name. A mount follows its rewrite up.
+            if !is_with_put || is_resent {
+                inode.ties.history = inode.ties.history.map(|history| history.then(first_key));
+                // Before 0.14.0 a write by path reached no other name. A mount followed its rewrite up.
                 let changes_bytes = !edit.written.is_empty() || edit.size != edit.was;
-                if is_by_path && changes_bytes && !inode.ties.names().is_empty() && *change != Change::Rewrite
-                {
+                let is_old = is_by_path && !record.is_kept_if_void;
+                if is_old && changes_bytes && !inode.ties.names().is_empty() && *change != Change::Rewrite {
                     inode.ties.branch = key.time;
                 }
             }
-            if inode.writes > 0 {
+            if inode.writes > 0 && !is_listed {
                 inode.digests = None;
             }
             inode.writes += 1;
-            inode.note(key);
+            inode.note(first_key);
         }
         edit
     }

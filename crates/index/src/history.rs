@@ -11,16 +11,17 @@ use plait_model::{Change, OrderKey, Position, Ranges, View};
 use crate::compat::repairs::{self, Repairs};
 use crate::emptying::Truncations;
 use crate::error::{Error, Result};
-use crate::fold::{self, Edit, Mask, Shape};
+use crate::fold::{self, Edit, Shape};
 use crate::key;
+use crate::mask::Mask;
 use crate::reclaim::Pruned;
 use crate::record::{Record, Records, Sight};
 use crate::summaries::{HotPath, Summaries, Summary, Unfolded};
 use crate::table::{Cursor, Table};
 use crate::tuning::Tuning;
-use crate::undoing::LaterChange;
 use crate::vacancies::Vacancies;
 use crate::version::{Segment, Version, Wanted};
+use crate::walk::{Fate, Walk};
 
 /// Long enough for another reader to use a summary, and not for it to fold a history.
 const BRIEFLY: Duration = Duration::from_micros(100);
@@ -68,15 +69,13 @@ impl Descent {
         most_rows: usize,
         tuning: &Tuning,
     ) -> Result<Option<Self>> {
-        let (mut found, mut truncations, mut later_change) =
-            (Self::default(), Truncations::default(), LaterChange::default());
+        let (mut found, mut truncations, mut walk) =
+            (Self::default(), Truncations::default(), Walk::default());
         let (mut top, mut repairs) = (summary.map(|summary| summary.top), Repairs::default());
-        // The highest delete that spares a directory.
-        let mut deleted = None;
         while let Some(row @ (key, _)) = records.peek()? {
-            if Some(key) <= found.start.floor {
+            if Some(key) <= walk.floor {
                 break;
-            } else if Some(key) <= top && found.last_rename.is_none() && deleted.is_none() {
+            } else if Some(key) <= top && found.last_rename.is_none() && walk.deleted.is_none() {
                 found.resumes = true;
                 break;
             } else if records.rows >= most_rows {
@@ -84,60 +83,50 @@ impl Descent {
             }
             let Some(record) = records.take(row)? else { continue };
             found.newest.get_or_insert(key);
-            if let Change::MovedAway(moved) = &record.change {
+            let (floor, deleted, fate) = (walk.floor, walk.deleted, walk.pass(&record));
+            if let Fate::Takes | Fate::Undone(_) = fate {
                 found.start.note_writer(&record);
                 found.start.positions.extend(record.positions());
                 found.last_rename =
-                    found.last_rename.max(record.moved_data_lost.and(later_change.write)).max(Some(key));
-                if let Some(declared) =
-                    record.moved_data_lost.filter(|&declared| later_change.lets_undo(declared))
-                {
-                    if deleted.is_none() {
-                        let (_, latest) = found.start.undone.get_or_insert((key, declared));
-                        *latest = declared.max(*latest);
-                    }
-                    continue;
+                    found.last_rename.max(record.moved_data_lost.and(walk.reuse)).max(Some(key));
+                if let (Fate::Undone(declared), None) = (fate, deleted) {
+                    let (_, latest) = found.start.undone.get_or_insert((key, declared));
+                    *latest = declared.max(*latest);
                 }
-                later_change.pass(&record);
-                found.start.mask.add(key, moved);
-                found.start.floor = found.start.mask.through;
-            } else if !found.start.mask.hides(key) {
-                if record.spares_directory && deleted.is_none() {
-                    deleted = Some(key);
-                    found.start.positions.extend(record.positions());
-                } else if deleted.is_some() && !record.may_be_spared() {
-                    found.start.positions.extend(record.positions());
-                    found.last_rename = found.last_rename.max(deleted);
-                    break;
-                }
-                later_change.pass(&record);
-                let undone = summary.and_then(|summary| summary.version.undone);
-                if undone.is_some_and(|(_, declared)| !later_change.lets_undo(declared))
-                    || summary.is_some_and(|summary| repairs::may_overturn(&record, &summary.version))
-                {
-                    top = None;
-                }
-                repairs.pass(&record);
-                if fold::resets(&record.change) && record.undated_loss.is_some() {
-                    found.last_rename = found.newest;
-                }
-                if fold::resets(&record.change)
-                    && !record.spares_directory
-                    && (!record.is_metadata_only || repairs.uphold(&record))
-                {
-                    found.start.floor = Some(key);
-                }
-                if truncations.pass(&record, summary.map(|summary| &*summary.version)) {
-                    top = None;
-                }
-                found.hold(record, tuning);
+                continue;
+            } else if fate.is_gone() {
+                continue;
+            } else if deleted != walk.deleted {
+                found.start.positions.extend(record.positions());
+            } else if deleted.is_some() && !record.may_be_spared() {
+                // No directory is left, so the delete is the floor.
+                found.start.positions.extend(record.positions());
+                (found.last_rename, walk.floor) = (found.last_rename.max(deleted), floor);
+                break;
             }
+            let undone = summary.and_then(|summary| summary.version.undone);
+            if undone.is_some_and(|(_, declared)| !walk.lets_undo(declared))
+                || summary.is_some_and(|summary| repairs::may_overturn(&record, &summary.version))
+            {
+                top = None;
+            }
+            repairs.pass(&record);
+            if fold::resets(&record.change) && record.undated_loss.is_some() {
+                found.last_rename = found.newest;
+            }
+            if fate == Fate::Doubtful && fold::resets(&record.change) && repairs.uphold(&record) {
+                walk.floor = Some(key);
+            }
+            if truncations.pass(&record, summary.map(|summary| &*summary.version)) {
+                top = None;
+            }
+            found.hold(record, tuning);
         }
         if records.rows > most_rows {
             return Ok(None);
         }
-        found.start.spares_directory = deleted > found.start.floor;
-        found.start.floor = found.start.floor.max(deleted);
+        found.start.spares_directory = walk.deleted > walk.floor;
+        (found.start.floor, found.start.mask) = (walk.floor.max(walk.deleted), walk.mask);
         found.start.emptied = truncations.into_void(&found.start);
         found.last_rename = found.last_rename.max(found.start.emptied.first().map(|emptying| emptying.key));
         Ok(Some(found))

@@ -14,13 +14,14 @@ use plait_model::{Change, Moved, OrderKey, Piece, Position, Time, codec, stored}
 use rustc_hash::FxHashMap;
 
 use crate::error::Result;
-use crate::fold::{self, Mask};
+use crate::fold;
 use crate::history::Reader;
 use crate::key;
+use crate::mask::Mask;
 use crate::reclaim::Pruned;
 use crate::record::{self, Record, Records, Sight};
 use crate::table::{Cursor, Rows, Table};
-use crate::undoing::LaterChange;
+use crate::walk::{self, Walk};
 
 /// A record that is not in the table yet.
 pub struct Incoming<'a> {
@@ -73,8 +74,7 @@ impl Rename {
         // A part that was sent again comes twice.
         seen.dedup();
         let lower = seen.windows(2).filter(|pair| pair[0].session == pair[1].session).map(|pair| pair[0]);
-        let mut earlier = Mask::default();
-        earlier.add(*key, &Moved { through: None, seen: lower.collect() });
+        let earlier = Mask::of(*key, &Moved { through: None, seen: lower.collect() });
         Self { time: key.time, mask, earlier, began, opening, position: *position }
     }
 
@@ -126,16 +126,14 @@ impl Rename {
             return Ok(false);
         }
         let (view, lost) = (&pruned.by().floor.clone().into(), &pruned.lost());
-        let (mut cursor, mut later_change) = (Cursor::name(table, name)?, LaterChange::default());
+        let (mut cursor, mut walk) = (Cursor::name(table, name)?, Walk::default());
         let mut records = Records::new(&mut cursor, name, Sight { view, lost })?;
         while let Some(row) = records.peek()?.filter(|(key, _)| *key > self.began) {
             if let Some(record) = records.take(row)?
-                && !record.moved_data_lost.is_some_and(|declared| later_change.lets_undo(declared))
+                && !matches!(walk.pass_in_its_time(&record), walk::Fate::Undone(_))
+                && self.is_overtaken_by(&record)
             {
-                if self.is_overtaken_by(&record) {
-                    return Ok(true);
-                }
-                later_change.pass(&record);
+                return Ok(true);
             }
         }
         Ok(false)

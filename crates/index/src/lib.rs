@@ -2,7 +2,7 @@
 //! arrival, and answers queries at any view that its frontier covers.
 //!
 //! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `conflicts`, `steps`, `as_of`, `folders`, `void_writes`, `late`, `voided`, `ends`, `history`, `summaries`,
-//! `version`, `undoing`, `record`, and then `absent`, `fold`, `key` and `table`.
+//! `version`, `walk`, `record`, and then `absent`, `fold`, `mask`, `key` and `table`.
 //! `compat` has the rules for what earlier releases stored. docs/internals/index.md has the stored format.
 
 mod absent;
@@ -23,6 +23,7 @@ mod history;
 mod key;
 mod late;
 mod marks;
+mod mask;
 mod partial;
 mod piece_map;
 mod priority;
@@ -37,12 +38,12 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod tuning;
-mod undoing;
 mod vacancies;
 mod verdict;
 mod version;
 mod void_writes;
 mod voided;
+mod walk;
 
 pub use arrivals::Arrivals;
 pub use compat::upgrade::{Affected, Effect, affected_files};

@@ -10,7 +10,6 @@ use plait_model::byte_mask::ByteMask;
 use plait_model::cut::keep_highest;
 use plait_model::incarnation::{are_aliases, around};
 use plait_model::lost::Group;
-use plait_model::ranges::LaneRanges;
 use plait_model::retained::Kept;
 use plait_model::{Block, Change, Cut, Kind, LaneId, Offset, OrderKey, Position, Ranges, Retained, Time};
 use rustc_hash::FxHashMap;
@@ -20,22 +19,21 @@ use crate::compat::truncations::OldTruncation;
 use crate::dismissals::{Dismissed, group_of};
 use crate::ends::End;
 use crate::error::Result;
-use crate::fold::{self, Mask};
 use crate::key;
 use crate::late::{self, Rename};
+use crate::mask::Mask;
 use crate::record::{self, Record, Sight};
 use crate::table::Table;
-use crate::undoing::LaterChange;
 use crate::voided;
+use crate::walk::Walk;
 
 const MOST_PUT_OFF: usize = 16;
 
 /// One path as one cut shows it, on the way down its records.
 #[derive(Default)]
 struct Descent {
-    /// Nothing at or below this key applies, apart from copies of the `last` record.
-    base: Option<OrderKey>,
-    mask: Mask,
+    /// It has passed the `last` record, whose other copies share its fate.
+    walk: Walk,
     last: Option<Last>,
     /// The bytes of the file that the records before that one decide.
     decided: Ranges,
@@ -52,13 +50,6 @@ struct Descent {
     is_cleared: bool,
     /// Likewise the bytes in which patches stand for a block.
     patched: BTreeMap<(OrderKey, Block), Ranges>,
-    later_change: LaterChange,
-    /// A [`Change::DeleteFile`] lies above. It frees all bytes, but the records still decide whether a directory is left.
-    is_deleted: bool,
-    /// What renames take that may yet be undone, because the site lacks some of their moved data.
-    leaving: Mask,
-    /// The parts that it lacks. Only the new path keeps those named, or no delete there could end the lack.
-    lacked: LaneRanges,
 }
 
 /// The last record of a cut.
@@ -91,30 +82,12 @@ impl Descent {
             },
             _ => {}
         }
-        let is_rename = matches!(change, Change::MovedAway(_));
-        let applies = Some(*key) > self.base
-            && (is_rename || !self.mask.hides(*key))
-            && !(self.is_deleted && record.spares_directory);
+        let is_repeated = self.walk.deleted.is_some() && record.spares_directory;
+        let fate = self.walk.pass(record);
+        let (applies, counts) = (!fate.is_gone() && !is_repeated, fate.counts() && !is_repeated);
         let mut decides = 0..0;
-        // A declaration that is still to come is later than all that the floor has.
-        let is_metadata_only = record.is_metadata_only
-            && (!is_rename || self.later_change.lets_undo(record.moved_data_lost.unwrap_or(Time::MAX)));
-        // It may leave, and what it covers stay.
-        let may_leave = !is_rename && self.leaving.hides(*key) && Some(*key) > self.leaving.through;
-        let counts = applies && !is_metadata_only && !may_leave;
-        if counts {
-            self.later_change.pass(record);
-        }
         match change {
-            Change::MovedAway(moved) if applies && is_metadata_only && record.moved_data_lost.is_none() => {
-                self.leaving.add(*key, moved);
-                self.lacked.extend(record.moved_data_lacked.iter());
-            }
             _ if !counts => {}
-            Change::MovedAway(moved) => {
-                self.mask.add(*key, moved);
-                self.base = self.mask.through;
-            }
             Change::WriteAt { offset, .. } => {
                 let written = *offset..offset.saturating_add(record.size());
                 match record.to_file.zip(record.byte_mask.as_ref()) {
@@ -124,8 +97,7 @@ impl Descent {
             }
             Change::Truncate { size } => decides = *size..u64::MAX,
             Change::Rewrite => decides = 0..u64::MAX,
-            _ if record.spares_directory => (decides, self.is_deleted) = (0..u64::MAX, true),
-            _ if fold::resets(change) => self.base = Some(*key),
+            _ if record.spares_directory => decides = 0..u64::MAX,
             _ => {}
         }
         let begins = matches!(change, Change::Put { attrs, .. } if attrs.kind == Kind::File);
@@ -164,8 +136,8 @@ impl Descent {
                 .flatten()
                 .any(|decided| decided.covers(bytes)),
         };
-        let has_left =
-            |key| self.lacked.of(block.lane).bytes_within(block.range()) > 0 && self.leaving.hides(key);
+        let Walk { lacked, leaving, .. } = &self.walk;
+        let has_left = |key| lacked.of(block.lane).bytes_within(block.range()) > 0 && leaving.hides(key);
         self.decided.covers(bytes)
             || (self.is_cleared && *bytes == (0..u64::MAX))
             || self
@@ -197,7 +169,7 @@ impl OpenRenames {
         if let Change::MovedAway(moved) = &record.change {
             // One that takes all below here leaves nothing behind.
             self.harmless.pop_if(|mask| mask.through >= Some(record.key));
-            self.harmless.push_mut(Mask::default()).add(record.key, moved);
+            self.harmless.push(Mask::of(record.key, moved));
         }
     }
 
@@ -325,7 +297,7 @@ impl<'a> Judge<'a> {
         // The same rename may have been made twice.
         self.is_displaced = hash.is_some()
             && hash != record.vacant
-            && self.displaced.as_ref().is_some_and(|under| !under.at_floor.is_deleted);
+            && self.displaced.as_ref().is_some_and(|under| under.at_floor.walk.deleted.is_none());
         hash.is_some() || record.vacant.is_some()
     }
 
@@ -351,7 +323,7 @@ impl<'a> Judge<'a> {
                 && self.at_floor.decided.is_empty()
                 && self.at_floor.decided_in.is_empty()
                 && self.at_floor.patched.is_empty()
-                && self.at_floor.lacked.is_empty());
+                && self.at_floor.walk.lacked.is_empty());
         if is_shown && self.at_kept.is_none() && self.put_off.len() < MOST_PUT_OFF {
             return self.put_off.push((record.clone(), position));
         }

@@ -10,7 +10,8 @@ use plait_model::{Change, Cut, OrderKey, Position, Ranges, Time};
 
 use crate::compat::truncations::is_overtaken;
 use crate::emptying::Emptying;
-use crate::fold::{Mask, Shape, State};
+use crate::fold::{Shape, State};
+use crate::mask::Mask;
 use crate::record::Record;
 use crate::tuning::Tuning;
 
@@ -92,7 +93,7 @@ pub struct Version {
     pub metadata_only_put: Option<OrderKey>,
     /// The last of those whose loss is [undated](crate::compat::repairs). Even void records above it decide whether it applies.
     pub undated_put: Option<OrderKey>,
-    /// The last rename above that which is [undone](crate::undoing), and the time of the declaration that undid it.
+    /// The last rename above that which is [undone](crate::walk::Fate::Undone), and the time of the declaration that undid it.
     pub undone: Option<(OrderKey, Time)>,
     /// The first record that may have left a hole. It is known only while something is lost.
     pub first_hole: Option<OrderKey>,

@@ -20,7 +20,7 @@ use crate::key;
 use crate::late::{self, Rename};
 use crate::record::{self, Record, Sight};
 use crate::table::{Cursor, Table};
-use crate::undoing::LaterChange;
+use crate::walk::{Fate, Walk};
 
 /// What is known of one path, on the way down its records. Each part is read when a write first needs it.
 #[derive(Default)]
@@ -56,7 +56,7 @@ pub fn sound_ends(
     counts: impl Fn(Position) -> bool,
 ) -> Result<(Ends, Vec<OrderKey>)> {
     let (mut cursor, mut ends, mut resets) = (Cursor::name(table, name)?, Ends::default(), Vec::new());
-    let mut later_change = LaterChange::default();
+    let mut walk = Walk::default();
     while let Some((row, value)) = cursor.row() {
         if key::is_record(row)
             && let (key, position) = key::parse_record(row)?
@@ -65,14 +65,11 @@ pub fn sound_ends(
         {
             let mut record = (!lost.is_empty()).then(|| Record::decode(key, position, value)).flatten();
             record.as_mut().map(|it| it.look_for(table, name, Absent::declared(lost))).transpose()?;
-            let stands =
-                |it: &Record| it.moved_data_lost.is_some_and(|declared| !later_change.lets_undo(declared));
-            if record.as_ref().is_none_or(|it| !it.is_metadata_only || stands(it)) {
-                record.inspect(|it| later_change.pass(it));
+            if record.is_none_or(|it| walk.pass_in_its_time(&it) == Fate::Takes || !it.is_metadata_only) {
                 ends.push_older(key, position, value);
                 if matches!(record::verb(value), Some(Verb::Put | Verb::Delete)) {
                     resets.push(key);
-                    later_change = LaterChange::default();
+                    walk = Walk::default();
                 }
             }
         }

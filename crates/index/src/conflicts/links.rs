@@ -9,7 +9,7 @@ use plait_model::history::{Action, Step};
 use plait_model::ties::{Relisting, Ties};
 use plait_model::{Change, Kind, OrderKey, SiteId, stored};
 
-use crate::fold::Mask;
+use crate::mask::Mask;
 use crate::steps::Met;
 
 /// What a change has to do with such a conflict.
@@ -38,11 +38,7 @@ impl Role {
             Change::EnsureDir { .. } | Change::SetDir { .. } => Self::OtherKind,
             Change::Append { pieces } | Change::WriteAt { pieces, .. } if !pieces.is_empty() => Self::ByPath,
             Change::Truncate { .. } => Self::ByPath,
-            _ if let Some(departure) = change.departure() => {
-                let mut mask = Mask::default();
-                mask.add(key, &departure.moved);
-                Self::Departure(mask)
-            }
+            _ if let Some(departure) = change.departure() => Self::Departure(Mask::of(key, &departure.moved)),
             _ => match Relisting::of(change).filter(|it| !it.new.names().is_empty()) {
                 Some(Relisting { gone, .. }) if gone.names().is_empty() => Self::OtherName(Action::Link),
                 Some(_) => Self::OtherName(Action::Arrive),
