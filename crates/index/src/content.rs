@@ -123,7 +123,7 @@ impl Reader<'_> {
     }
 
     /// The first `most` pieces of `range`.
-    fn pieces(
+    pub fn pieces(
         &self,
         name: &[u8],
         version: &Version,

@@ -14,6 +14,7 @@ mod scratch;
 mod sorter;
 mod suspects;
 mod twins;
+mod unchanged;
 mod usage_map;
 
 use std::collections::BTreeSet;
@@ -29,6 +30,7 @@ use plait_model::{Position, Ranges, Retained, SiteId};
 
 use self::pass::Pass;
 pub use self::pruned::Pruned;
+use self::unchanged::Sample;
 pub use self::usage_map::UsageMap;
 use crate::absent::Absent;
 use crate::conflicts::Contested;
@@ -114,6 +116,7 @@ impl Inquiry<'_> {
         let pass = Pass::over(self, &mut usage_map)?;
         let had_dead = usage_map.is_worth_pruning(self);
         if had_dead {
+            let sample = cfg!(debug_assertions).then(|| Sample::before_pruning(self, pruned)).transpose()?;
             pruned.raise(self.retained, self.history, self.lost);
             match pass.prune(self, &pruned.history()) {
                 Ok(removed) => usage_map.pruned(removed),
@@ -121,6 +124,7 @@ impl Inquiry<'_> {
                 Err(Error::NoRoom) => usage_map.pruned(0),
                 Err(error) => return Err(error),
             }
+            sample.map(|sample| sample.assert_unchanged(self, pruned)).transpose()?;
         }
         Ok((kept.insert(usage_map).sign(pass.into_survey()), had_dead))
     }
