@@ -81,7 +81,7 @@ impl Reader {
     }
 
     /// Makes one request, and fixes the view if the response says that more will follow.
-    async fn request(&mut self, read: Read) -> Result<Value> {
+    pub(crate) async fn request(&mut self, read: Read) -> Result<Value> {
         self.finish(self.start(read)).await
     }
 

@@ -12,11 +12,13 @@ mod writers;
 
 use std::collections::BTreeSet;
 
+use plait_model::access::Voucher;
 use plait_model::change::{Moved, MovedData, meta_bytes};
-use plait_model::late::Departure;
+use plait_model::late::{Departure, Target};
 use plait_model::lost::vacant;
 use plait_model::origin::Identity;
 use plait_model::query::{Detail, File, Stat};
+use plait_model::resend;
 use plait_model::ties::Ties;
 use plait_model::{Attrs, Change, Kind, OrderKey, Path, Piece, limits, mode, origin, path};
 use plait_protocol::Error;
@@ -56,6 +58,12 @@ impl Relocation {
 
     fn links(self) -> bool {
         matches!(self, Self::Link | Self::NewLink)
+    }
+
+    /// A write that the target has missed may belong among those that it has, unless a plain file is renamed for the first time.
+    fn lists_writes_of(self, source: &Stat) -> bool {
+        let has_moved = source.lineage.origin.is_some() || !source.ties.names().is_empty();
+        source.kind == Kind::File && (self.links() || (has_moved && !self.keeps_source()))
     }
 
     fn attrs_of(self, source: &Stat, to: &Path, links: &mut Links) -> Attrs {
@@ -117,9 +125,9 @@ impl Plan {
     fn push(&mut self, path: Path, change: Change) -> Result<()> {
         change.check().map_err(Error::Invalid)?;
         let meta = match &change {
-            Change::Put { attrs, .. } | Change::PutInParts { attrs, .. } => {
-                meta_bytes(&attrs.meta) + Ties::stored_bytes(&attrs.meta)
-            }
+            Change::Put { attrs, .. }
+            | Change::PutInParts { attrs, .. }
+            | Change::PutAndResend { attrs, .. } => meta_bytes(&attrs.meta) + Ties::stored_bytes(&attrs.meta),
             Change::SetAttrs { meta, .. } => meta.values().flatten().map(String::len).sum(),
             _ => 0,
         };
@@ -138,14 +146,21 @@ impl Plan {
 
     async fn add(&mut self, view: &Reader, file: File, to: Path, kind: Relocation) -> Result<()> {
         let File { stat, pieces, moved, vouchers } = view.whole_layout(file).await?;
+        let is_one_put = stat.lineage.writes == 1 && moved.through >= stat.lineage.born;
         let departures = (!kind.keeps_source())
             .then(|| parts::departures(&stat, moved, &MovedData::of(&pieces, self.losses)));
-        let mut departures = departures.unwrap_or_default();
+        let target = Target { path: to.clone(), born: None };
+        let lead = |it: Change| if stat.kind == Kind::File { it.leading_to(target.clone()) } else { it };
+        let mut departures: Vec<_> = departures.into_iter().flatten().map(lead).collect();
         let mut attrs = kind.attrs_of(&stat, &to, &mut self.links);
         if self.is_below_top || kind == Relocation::NewLink {
             vacant::insert(&mut attrs.meta, &pieces);
         }
-        let mut arrivals = parts::arrivals(attrs, pieces, vouchers);
+        let mut listed = None;
+        if kind.lists_writes_of(&stat) && !is_one_put && departures.len() <= 1 {
+            listed = view.listing_put(&stat.path, attrs.clone()).await?;
+        }
+        let mut arrivals = listed.map_or_else(|| parts::arrivals(attrs, pieces, vouchers), |put| vec![put]);
         let too_long = |_| Error::Invalid(format!("{:?} has too many pieces to rename or copy", stat.path));
         let last = u8::try_from(arrivals.len().max(departures.len()) - 1).map_err(too_long)?;
         if last > 0 && stat.kind == Kind::File {
@@ -286,6 +301,16 @@ impl Reader {
             lease: self.lease.clone(),
             ..Draft::default()
         }
+    }
+
+    /// The put that lists the latest writes of the file at `path`, and its vouchers. `None` if that is too much for one record.
+    async fn listing_put(&self, path: &Path, mut attrs: Attrs) -> Result<Option<(Change, Vec<Voucher>)>> {
+        let writes = self.writes(path, resend::LISTED, true).await?.ok_or_else(unexpected)?;
+        let mut ties = Ties::take(&mut attrs.meta);
+        ties.history = Some(writes.history);
+        ties.insert(&mut attrs.meta);
+        let put = writes.put(attrs).filter(|put| put.check().is_ok());
+        Ok(put.map(|put| (writes.vouchers.of(&put), put)).map(|(vouchers, put)| (put, vouchers)))
     }
 
     /// Adds the rest of a long file's layout to its start, which this fixed view gave.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use plait_model::{Change, OrderKey, Position, Ranges, View};
+use plait_model::{Change, OrderKey, Ranges, View};
 
 use crate::compat::repairs::{self, Repairs};
 use crate::emptying::Truncations;
@@ -16,6 +16,7 @@ use crate::key;
 use crate::mask::Mask;
 use crate::reclaim::Pruned;
 use crate::record::{Record, Records, Sight};
+use crate::resent::{self, Runs};
 use crate::summaries::{HotPath, Summaries, Summary, Unfolded};
 use crate::table::{Cursor, Table};
 use crate::tuning::Tuning;
@@ -58,6 +59,7 @@ struct Descent {
     /// The stretches above them that did not fit in memory, newest first.
     let_go: Vec<RangeInclusive<OrderKey>>,
     to_apply: usize,
+    runs: Runs,
 }
 
 impl Descent {
@@ -139,6 +141,7 @@ impl Descent {
             self.let_go.push(oldest.key..=newest.key);
             self.held.clear();
         }
+        self.runs.pass(&record);
         self.held.push(record);
         self.to_apply += 1;
     }
@@ -213,27 +216,40 @@ impl Reader<'_> {
     ) -> Result<Arc<Version>> {
         let last = last.or(self.last);
         let mut ladder = hot.bring_up_to_date(self.lock(&hot.ladder)?, self.sight.lost);
-        let summary = ladder.best(&[self.sight.view], last);
+        let mut summary = ladder.best(&[self.sight.view], last);
         if let Some(summary) = summary.filter(|summary| highest.is_some_and(|key| key <= summary.top)) {
             return Ok(summary.version.clone());
         }
         // A cursor opened before the ladder was locked could miss a record that it has already heard of.
-        let mut cursor = self.cursor(name, last)?;
-        let mut records = Records::new(&mut cursor, name, self.sight)?;
-        let highest = records.peek()?.map(|(key, _)| key);
-        let most_rows = self.allowance.map_or(usize::MAX, Cell::get);
-        let mut descent = Descent::run(&mut records, summary, most_rows, self.tuning)?.ok_or(Error::Slow)?;
-        self.spend(records.rows)?;
+        let (mut descent, highest, mut unseen) = loop {
+            let mut cursor = self.cursor(name, last)?;
+            let mut records = Records::new(&mut cursor, name, self.sight)?;
+            let highest = records.peek()?.map(|(key, _)| key);
+            let most_rows = self.allowance.map_or(usize::MAX, Cell::get);
+            let descent = Descent::run(&mut records, summary, most_rows, self.tuning)?.ok_or(Error::Slow)?;
+            self.spend(records.rows)?;
+            // A resent write belongs among the records of that summary.
+            match descent
+                .runs
+                .lowest()
+                .filter(|&low| descent.resumes && Some(low) <= summary.map(|it| it.top))
+            {
+                Some(low) => {
+                    summary =
+                        ladder.best(&[self.sight.view], Some(resent::before(low))).filter(|it| it.top < low)
+                }
+                None => break (descent, highest, records.unseen),
+            }
+        };
         let mut unfolded = Unfolded::default();
         if let Some(summary) = summary.filter(|_| descent.resumes) {
-            if descent.newest.is_none() && records.unseen.len() <= self.tuning.fold_records / 8 {
+            if descent.newest.is_none() && unseen.len() <= self.tuning.fold_records / 8 {
                 return Ok(summary.version.clone());
             }
             descent.start = Version::clone(&summary.version);
             unfolded = summary.unfolded.clone();
         }
 
-        let mut unseen: Vec<(OrderKey, Position)> = records.unseen;
         let mut made = Vec::new();
         let mut summarize = |version, top| {
             while let Some((_, position)) = unseen.pop_if(|(key, _)| *key <= top) {
@@ -266,12 +282,23 @@ impl Reader<'_> {
         descent: Descent,
         mut applied: impl FnMut(&mut Version, OrderKey, usize),
     ) -> Result<Version> {
-        let Descent { start: mut version, mut held, mut let_go, to_apply: mut left, .. } = descent;
+        let Descent { start: mut version, mut held, mut let_go, to_apply: mut left, mut runs, .. } = descent;
+        let mut run = Vec::new();
         loop {
             for record in held.into_iter().rev() {
                 let key = record.key;
-                version.push(record, self.tuning);
                 left = left.saturating_sub(1);
+                if let Some(is_last) = runs.ends_with(key) {
+                    run.push(record);
+                    if !is_last {
+                        continue;
+                    }
+                    let sorted =
+                        self.arrange(name, &version, version.state.shape, std::mem::take(&mut run))?;
+                    version.push_all(sorted, self.tuning);
+                } else {
+                    version.push(record, self.tuning);
+                }
                 applied(&mut version, key, left);
             }
             version.settle(&self.sight.view.cut, self.tuning);
@@ -294,10 +321,11 @@ impl Reader<'_> {
         Ok(found)
     }
 
-    /// A segment's records, oldest first.
+    /// A segment's records, in the order in which they apply.
     pub fn records_of(&self, name: &[u8], version: &Version, segment: &Segment) -> Result<Vec<Record>> {
         let mut records = self.stretch(name, &segment.keys, &version.mask)?;
         records.reverse();
+        let mut records = self.arrange(name, version, segment.shape, records)?;
         records.iter_mut().for_each(|record| version.empty(record));
         Ok(records)
     }

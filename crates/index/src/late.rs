@@ -8,11 +8,14 @@ use std::ops::Range;
 
 use plait_model::change::Verb;
 use plait_model::incarnation::{Incarnation, Write};
-use plait_model::late::{Departure, Fate, Writes};
+use plait_model::late::{Departure, Fate, Target, Writes};
 use plait_model::lifespan::NEVER;
-use plait_model::{Change, Moved, OrderKey, Piece, Position, Time, codec, stored};
+use plait_model::resend::Resent;
+use plait_model::ties::Relisting;
+use plait_model::{Change, Moved, OrderKey, Path, Piece, Position, Time, codec, stored};
 use rustc_hash::FxHashMap;
 
+use crate::absent::Absent;
 use crate::error::Result;
 use crate::fold;
 use crate::history::Reader;
@@ -49,10 +52,22 @@ pub struct Rename {
     began: OrderKey,
     opening: OrderKey,
     pub position: Position,
+    /// Where the file goes on, and what a writer there names.
+    pub target: Option<(Path, OrderKey)>,
 }
 
-/// One record of a departure.
-type Part = (OrderKey, Position, Departure);
+/// One record of a departure, and its target.
+type Part = (OrderKey, Position, Option<(Path, OrderKey)>, Departure);
+
+fn part(key: OrderKey, position: Position, change: &[u8]) -> Option<Part> {
+    let change = stored::decode(change).ok()?;
+    Some((
+        key,
+        position,
+        change.target(key).map(|(path, born)| (path.clone(), born)),
+        change.departure()?.clone(),
+    ))
+}
 
 impl Rename {
     /// Those that `parts` end, each with the number of its last part.
@@ -62,11 +77,12 @@ impl Rename {
         lasts.map(move |(number, last)| (number, Self::ended_by(last, &earlier)))
     }
 
-    fn ended_by(whole @ (key, position, last): &Part, earlier: &[&Part]) -> Self {
+    fn ended_by(whole @ (key, position, target, last): &Part, earlier: &[&Part]) -> Self {
         let (began, opening, mut mask) = (last.began, last.opening, Mask::default());
-        let is_own = |(other, at, part): &&Part| other <= key && at.same_log(position) && part.began == began;
+        let is_own =
+            |(other, at, _, part): &&Part| other <= key && at.same_log(position) && part.began == began;
         let mut seen = Vec::new();
-        for (key, _, part) in earlier.iter().copied().filter(is_own).chain([whole]) {
+        for (key, .., part) in earlier.iter().copied().filter(is_own).chain([whole]) {
             mask.add(*key, &part.moved);
             seen.extend(&part.moved.seen);
         }
@@ -75,7 +91,7 @@ impl Rename {
         seen.dedup();
         let lower = seen.windows(2).filter(|pair| pair[0].session == pair[1].session).map(|pair| pair[0]);
         let earlier = Mask::of(*key, &Moved { through: None, seen: lower.collect() });
-        Self { time: key.time, mask, earlier, began, opening, position: *position }
+        Self { time: key.time, mask, earlier, began, opening, position: *position, target: target.clone() }
     }
 
     /// Whether it took the file that began at `born`.
@@ -84,7 +100,7 @@ impl Rename {
     }
 
     /// Whether the file that it took is the one for such a write. One at an offset has already lost to a rewrite.
-    fn admits(&self, born: OrderKey, has_offset: bool) -> bool {
+    pub fn admits(&self, born: OrderKey, has_offset: bool) -> bool {
         let file = Incarnation::begun_at(self.began).rewritten_at(self.opening);
         self.took(born) && file.admits(Write { born, has_offset, is_renamed: false })
     }
@@ -102,6 +118,33 @@ impl Rename {
     /// Whether it took that file without this write.
     pub fn leaves(&self, born: OrderKey, has_offset: bool, write: OrderKey) -> bool {
         self.admits(born, has_offset) && !self.mask.hides(write)
+    }
+
+    /// The names of its late files, if it took the file from `old`.
+    pub fn late_files(&self, old: &[u8]) -> [Vec<u8>; 2] {
+        Writes::ALL.map(|writes| late_name(old, writes, self.time))
+    }
+
+    /// Whether a write that it left at `old` has been forwarded since.
+    pub fn has_forwarded(
+        &self,
+        reader: Reader,
+        old: &[u8],
+        write: OrderKey,
+        decided_by: &mut Vec<Position>,
+    ) -> Result<bool> {
+        let mut is_taken = false;
+        for name in self.late_files(old).iter().filter(|_| self.target.is_some()) {
+            let version = reader.version(name)?;
+            if version.mask.hides(write) {
+                decided_by.extend(&version.positions);
+                is_taken = true;
+            } else if record::has_beginning(reader.table, name, write, Absent::declared(&[]), |_| true)?.0 {
+                // It is in this file, and only the other has moved on.
+                return Ok(false);
+            }
+        }
+        Ok(is_taken)
     }
 
     /// Whether the record, which came after its file began, ends some of that file without its knowledge.
@@ -148,14 +191,10 @@ fn stored_parts(table: &dyn Table, name: &[u8], low: OrderKey) -> Result<Vec<Par
         if key < low {
             break;
         }
-        parts.extend(value.get(1..).and_then(departure).map(|part| (key, position, part)));
+        parts.extend(value.get(1..).and_then(|change| part(key, position, change)));
         cursor.advance()?;
     }
     Ok(parts)
-}
-
-fn departure(change: &[u8]) -> Option<Departure> {
-    stored::decode(change).ok()?.departure().cloned()
 }
 
 fn late_name(old: &[u8], writes: Writes, time: Time) -> Vec<u8> {
@@ -170,7 +209,7 @@ pub fn renames(reader: Reader, name: &[u8], low: OrderKey) -> Result<Vec<Rename>
 
 pub fn renames_in(table: &dyn Table, sight: Sight, name: &[u8], low: OrderKey) -> Result<Vec<Rename>> {
     let mut parts = stored_parts(table, name, low)?;
-    parts.retain(|&(_, position, _)| sight.has(position));
+    parts.retain(|&(_, position, ..)| sight.has(position));
     Ok(Rename::all(&parts).map(|(_, rename)| rename).collect())
 }
 
@@ -190,8 +229,10 @@ pub fn fate(
         let is_deleted = has_record_that(reader, name, is_removal, born..NEVER, decided_by)?;
         return Ok(if is_deleted { Fate::Deleted } else { Fate::Stays });
     };
-    if all.iter().any(|rename| rename.took(born) && rename.mask.hides(write)) {
-        return Ok(Fate::Carried);
+    for rename in all.iter().filter(|rename| rename.took(born)) {
+        if rename.mask.hides(write) || rename.has_forwarded(reader, name, write, decided_by)? {
+            return Ok(Fate::Carried);
+        }
     }
     // The others have moved later files.
     Ok(if all.iter().any(|rename| rename.began <= born) { Fate::Renamed } else { Fate::Stays })
@@ -241,6 +282,23 @@ fn has_record_that(
     Ok(false)
 }
 
+/// What a late file gets of a change. One that may be forwarded stays whole, and so do its bytes.
+fn late_record(rename: &Rename, key: OrderKey, change: Change) -> Option<(Writes, Change)> {
+    let file = |has_offset| if has_offset { Writes::Placed } else { Writes::Appended };
+    let writes = match change.resend() {
+        Some(writes) => writes.clone(),
+        None if rename.target.is_some() => {
+            let is_relisting = Relisting::of(&change.clone().split_file().0).is_some();
+            Resent::of(key, change).filter(|_| !is_relisting).map(|write| [write].into_iter().collect())?
+        }
+        None => {
+            let change = change.split_file().0;
+            return (Piece::total_size(change.pieces()) > 0).then(|| (file(change.has_offset()), change));
+        }
+    };
+    Some((file(writes.has_offset()), Change::Resend(writes)))
+}
+
 /// Finds the late writes that one feed brings about.
 pub struct Finder<'a> {
     pub table: &'a dyn Table,
@@ -266,12 +324,15 @@ impl Finder<'_> {
         for &record @ &Incoming { key, position, verb, change, .. } in records {
             if let Verb::ToFile { born, how } = verb {
                 writes.push((born, how.has_offset(), record));
-            } else if let Some(part) = departure(change) {
+            } else if let Some(part) = part(key, position, change) {
                 let mut row = key::departures(name);
                 key::push_record(&mut row, key, position);
-                let plain = codec::encode(&Change::Departed(part.clone().into()));
-                self.rows.push(&row, &[&[record::NO_CHANGE], &plain]);
-                parts.push((key, position, part));
+                let mut plain = Change::Departed(part.3.clone().into());
+                if let Some((path, born)) = part.2.clone() {
+                    plain = plain.leading_to(Target { path, born: Some(born) });
+                }
+                self.rows.push(&row, &[&[record::NO_CHANGE], &codec::encode(&plain)]);
+                parts.push(part);
             }
         }
         let began = parts.iter().map(|(.., part)| part.began).filter(|_| was_written);
@@ -283,13 +344,7 @@ impl Finder<'_> {
                 if rename.leaves(born, has_offset, write.key)
                     && let Ok(change) = stored::decode(write.change)
                 {
-                    self.keep(
-                        name,
-                        &rename,
-                        write.key,
-                        [write.position, rename.position],
-                        change.split_file().0,
-                    );
+                    self.keep(name, &rename, write.key, [write.position, rename.position], change);
                 }
             }
             if number < new && was_written {
@@ -312,15 +367,16 @@ impl Finder<'_> {
                 }
                 if let Some(Verb::ToFile { born, how }) = record::verb(value)
                     && rename.leaves(born, how.has_offset(), key)
-                    && let Some(mut write) = Record::decode(key, position, value)
+                    && let Some(write) = Record::decode(key, position, value)
+                    && let Ok(mut change) = stored::decode(&value[1..])
                 {
                     let mut all = Vec::new();
                     write.pieces(self.table, name, 0..write.size(), |_, piece| {
                         all.push(piece);
                         true
                     })?;
-                    write.change.pieces_mut().into_iter().for_each(|pieces| pieces.clone_from(&all));
-                    self.keep(name, rename, key, [rename.position, position], write.change);
+                    change.pieces_mut().into_iter().for_each(|pieces| pieces.clone_from(&all));
+                    self.keep(name, rename, key, [rename.position, position], change);
                 }
             }
             cursor.advance()?;
@@ -329,10 +385,7 @@ impl Finder<'_> {
     }
 
     fn keep(&mut self, old: &[u8], rename: &Rename, key: OrderKey, positions: [Position; 2], change: Change) {
-        if Piece::total_size(change.pieces()) == 0 {
-            return;
-        }
-        let writes = if change.has_offset() { Writes::Placed } else { Writes::Appended };
+        let Some((writes, change)) = late_record(rename, key, change) else { return };
         let (name, change) = (late_name(old, writes, rename.time), codec::encode(&change));
         for [position, partner] in [positions, [positions[1], positions[0]]] {
             let mut row = name.clone();

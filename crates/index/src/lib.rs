@@ -32,6 +32,7 @@ mod recent;
 mod reclaim;
 mod record;
 mod replica;
+mod resent;
 mod steps;
 mod summaries;
 mod table;

@@ -14,6 +14,7 @@ use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::incarnation;
 use plait_model::lost::vacant;
 use plait_model::ranges::LaneRanges;
+use plait_model::resend::Resend;
 use plait_model::stored;
 use plait_model::topology::Lost;
 use plait_model::{
@@ -76,8 +77,14 @@ pub fn store(rows: &mut Rows, key: &[u8], change: &[u8], tuning: &Tuning) {
 #[derive(Clone, Debug)]
 pub struct Record {
     pub key: OrderKey,
-    /// Never [`Change::ToFile`], which is taken apart into this and `to_file`.
+    /// Where it applies among its file's records. That is its key, unless the fold has [moved](crate::resent) it.
+    pub order: OrderKey,
+    /// It is one of the writes of a resend, whose key it has. Its first key is its `order`.
+    pub is_resent: bool,
+    /// In its plain form: a [`Change::ToFile`] is taken apart into this and `to_file`.
     pub change: Change,
+    /// If it is a resend that is still in one piece.
+    pub resend: Option<Arc<Resend>>,
     /// Where the only file that it may change began.
     pub to_file: Option<OrderKey>,
     /// See [`stored`].
@@ -138,7 +145,8 @@ impl Record {
             Arc::new(seen)
         });
         let (truncates_to_zero, old_truncation) = (change.truncates_to_zero(), OldTruncation::of(&change));
-        let rewrites_open_file = change.rewrites_open_file();
+        let (rewrites_open_file, resend) =
+            (change.rewrites_open_file(), change.resend().cloned().map(Arc::new));
         let spares_directory = matches!(change, Change::DeleteFile);
         let mode = if let Change::RewriteAs { mode } = change { Some(mode) } else { None };
         let dir_attrs = match &change {
@@ -153,7 +161,10 @@ impl Record {
         }
         let record = Self {
             key,
+            order: key,
+            is_resent: false,
             change,
+            resend,
             to_file,
             is_kept_if_void: is_marked,
             is_unfinished: stored::is_unfinished(&value[1..]),
@@ -203,10 +214,44 @@ impl Record {
         std::iter::once(self.position).chain(self.resent.iter().copied())
     }
 
+    /// The key that the write had when it was first sent.
+    pub fn first_key(&self) -> OrderKey {
+        if self.is_resent { self.order } else { self.key }
+    }
+
+    /// Each write of a resend, and then a record that changes nothing and stands for the resend itself. Any other record
+    /// stays as it is.
+    pub fn into_writes(mut self, table: &dyn Table, name: &[u8], lost: &[Lost]) -> Result<Vec<Self>> {
+        let Some(writes) = self.resend.take() else { return Ok(vec![self]) };
+        (self.change, self.is_metadata_only, self.is_sparse) =
+            (Change::Resend(Resend::default()), false, false);
+        let mut all = Vec::with_capacity(writes.len() + 1);
+        for write in writes.iter() {
+            let order = write.key;
+            let change = Change::ToFile { born: order, amendment: write.into_amendment() };
+            let byte_mask = change.byte_mask().cloned().map(Box::new);
+            let mut write =
+                Self { order, is_resent: true, change: change.split_file().0, byte_mask, ..self.clone() };
+            write.look_for(table, name, Absent::declared(lost))?;
+            all.push(write.less_lost_append());
+        }
+        all.push(self);
+        Ok(all)
+    }
+
+    /// Counts another record as a copy of the same write.
+    pub fn add_copy(&mut self, copy: &Self) {
+        if self.partners.is_empty() == copy.partners.is_empty() {
+            self.resent.extend(copy.positions());
+            self.partners.extend(&copy.partners);
+        }
+    }
+
     /// Adds the operation to a digest. Its copies may name different blocks, so the one that was read counts.
     pub fn digest(&self, before: u64) -> u64 {
         let Position { lane, log, end } = self.position;
-        let words = [self.key.time, self.key.session, lane.0, log, end, self.size()].map(u64::to_le_bytes);
+        let words =
+            [self.order.time, self.order.session, lane.0, log, end, self.size()].map(u64::to_le_bytes);
         xxhash_rust::xxh3::xxh3_64_with_seed(words.as_flattened(), before)
     }
 
@@ -506,6 +551,7 @@ impl<'a, 'b> Records<'a, 'b> {
             {
                 // The copies of a resent operation have bytes of their own, so another may still have them.
                 copy = copy.with(partner);
+                self.rows += copy.resend.as_ref().map_or(0, |writes| writes.len().saturating_sub(1));
                 self.rows += self.look_for_losses(&mut copy)? / PIECES_PER_ROW;
                 if let Some(metadata_only) = record.take() {
                     copy.resent.extend(metadata_only.positions());

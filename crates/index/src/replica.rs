@@ -14,8 +14,8 @@ use plait_model::retained::Unfinished;
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
 use plait_model::{
-    Change, Cut, LaneId, Offset, Position, Retained, SiteId, Time, View, codec, deep, entry, limits, path,
-    stored,
+    Change, Cut, LaneId, Offset, OrderKey, Position, Retained, SiteId, Time, View, codec, deep, entry,
+    limits, path, stored,
 };
 
 use crate::activity::Activity;
@@ -216,8 +216,26 @@ impl Replica {
                     let (name, change) = (key.clone(), stamped.change);
                     incoming.push(Incoming { name, key: stamped.key, position, verb, change });
                 }
+                let listing =
+                    (verb == Some(Verb::Put)).then(|| stored::put_and_resend(stamped.change, stamped.key));
+                let listing = listing.flatten();
+                if let Some([_, resend]) = &listing {
+                    let (mut row, part) = (
+                        key.clone(),
+                        OrderKey { session: stamped.key.session.wrapping_add(1), ..stamped.key },
+                    );
+                    touches.push(&row, stamped.log, entry.end);
+                    keys.push((part, Verb::of(resend), false));
+                    key::push_record(&mut row, part, position);
+                    record::store(&mut rows, &row, resend, &self.tuning);
+                }
                 key::push_record(&mut key, stamped.key, position);
-                record::store(&mut rows, &key, stamped.change, &self.tuning);
+                record::store(
+                    &mut rows,
+                    &key,
+                    listing.as_ref().map_or(stamped.change, |[put, _]| put),
+                    &self.tuning,
+                );
             } else {
                 if let Some(stamped) = entry.record {
                     let (mut row, position) =

@@ -66,6 +66,11 @@ pub fn action_of(change: Change) -> Action {
     }
 }
 
+/// Such a resend is a part of its put.
+fn is_listed_by_put(change: &Change, key: OrderKey) -> bool {
+    matches!(change, Change::ToFile { born, .. } if born.time == key.time && change.resend().is_some())
+}
+
 impl<'a, 'b> Walk<'a, 'b> {
     pub fn new(cursor: &'a mut Cursor<'b>, name: &'a [u8], sight: Sight<'a>, reach: Time) -> Self {
         Self { cursor, name, sight, reach, last: None, has_ended: false, is_behind: false, last_writer: None }
@@ -82,6 +87,7 @@ impl<'a, 'b> Walk<'a, 'b> {
             if let Some((key, position)) =
                 parsed.filter(|&(key, at)| self.sight.has(at) && self.last != Some(key))
                 && let Ok(change) = stored::decode(stored)
+                && !is_listed_by_put(&change, key)
                 && !plait_model::unfinished::is_closing(&change)
             {
                 let (role, effect) = (Role::of(&change, key), Effect::of(&change));

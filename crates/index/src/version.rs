@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use plait_model::change::meta_bytes;
 use plait_model::cut::condense;
+use plait_model::ties::History;
 use plait_model::writers::Tally;
 use plait_model::{Change, Cut, OrderKey, Position, Ranges, Time};
 
 use crate::compat::truncations::is_overtaken;
 use crate::emptying::Emptying;
-use crate::fold::{Shape, State};
+use crate::fold::{Inode, Shape, State};
 use crate::mask::Mask;
 use crate::record::Record;
 use crate::tuning::Tuning;
@@ -43,8 +44,9 @@ impl Hull {
 #[derive(Clone, Debug)]
 pub struct Segment {
     pub keys: RangeInclusive<OrderKey>,
-    /// The shape before its first record.
+    /// The shape and the history before its first record.
     pub shape: Shape,
+    pub history: History,
     /// Of the records that apply up to its end, and of which copy each is.
     pub digest: u64,
     touched: Hull,
@@ -113,12 +115,23 @@ pub struct Version {
     pub tail: Vec<Record>,
     /// The shape before the tail.
     pub tail_shape: Shape,
+    tail_history: History,
     tail_touched: Hull,
 }
 
 impl Version {
     /// Applies a record that is above all applied so far and is neither masked nor a rename.
-    pub fn push(&mut self, mut record: Record, tuning: &Tuning) {
+    pub fn push(&mut self, record: Record, tuning: &Tuning) {
+        self.push_all([record], tuning);
+    }
+
+    /// Likewise for a [run](crate::resent), which stays in one segment.
+    pub fn push_all(&mut self, records: impl IntoIterator<Item = Record>, tuning: &Tuning) {
+        let mut is_full = self.tail.len() >= tuning.segment_records.max(self.records / SEGMENT_SHARE);
+        records.into_iter().for_each(|record| self.apply(record, &mut is_full));
+    }
+
+    fn apply(&mut self, mut record: Record, is_full: &mut bool) {
         debug_assert!(!matches!(record.change, Change::MovedAway(_)));
         self.note_writer(&record);
         if record.is_metadata_only && matches!(record.change, Change::Put { .. }) {
@@ -136,7 +149,7 @@ impl Version {
             return;
         }
         self.empty(&mut record);
-        if self.tail.len() >= tuning.segment_records.max(self.records / SEGMENT_SHARE) {
+        if std::mem::take(is_full) {
             self.close_segment();
         }
         let home = crate::content::home_given_by(&record);
@@ -186,7 +199,7 @@ impl Version {
         let may_bare_a_hole =
             || record.change.has_offset() && self.first_hole.is_some_and(|hole| hole < record.key);
         let is_astray = |born| record.is_orphan && shape.file.began != Some(born);
-        record.to_file.is_some_and(|born| !shape.admits(born, &record.change, &self.mask) || is_astray(born))
+        record.to_file.is_some_and(|born| !shape.admits(born, record, &self.mask) || is_astray(born))
             || is_overtaken(record, shape)
             // Only a directory's records are applied below it.
             || (record.spares_directory && shape.file.began.is_some())
@@ -194,11 +207,18 @@ impl Version {
     }
 
     fn close_segment(&mut self) {
-        let (Some(first), Some(last)) = (self.tail.first(), self.tail.last()) else { return };
+        let keys = || self.tail.iter().map(|record| record.key);
+        let (Some(first), Some(last)) = (keys().min(), keys().max()) else { return };
         let touched = std::mem::take(&mut self.tail_touched);
         let before = self.groups.last().and_then(|group| group.segments.last()).map_or(0, |it| it.digest);
         let digest = self.tail.iter().fold(before, |digest, record| record.digest(digest));
-        let segment = Segment { keys: first.key..=last.key, shape: self.tail_shape, digest, touched };
+        let segment = Segment {
+            keys: first..=last,
+            shape: self.tail_shape,
+            history: self.tail_history,
+            digest,
+            touched,
+        };
         let mut group = self.groups.pop_if(|group| group.segments.len() < GROUP).unwrap_or_default();
         let open = Arc::make_mut(&mut group);
         open.touched.add(&segment.touched.0);
@@ -206,6 +226,7 @@ impl Version {
         self.groups.push(group);
         self.tail.clear();
         self.tail_shape = self.state.shape;
+        self.tail_history = self.state.inode.as_ref().map(Inode::history).unwrap_or_default();
     }
 
     pub fn settle(&mut self, cut: &Cut, tuning: &Tuning) {

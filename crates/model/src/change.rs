@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::byte_mask::ByteMask;
 use crate::codec::checksum;
 use crate::compression::{self, Codec};
-use crate::late::Departure;
+use crate::late::{Departure, Target};
 use crate::lost::{Dismissal, Unsaved};
 use crate::ranges::LaneRanges;
+use crate::resend::Resend;
 pub use crate::verb::{Amends, Verb};
 use crate::{LaneId, Offset, OrderKey, Position, limits};
 
@@ -234,6 +235,22 @@ pub enum Change {
     },
     /// A [`Self::Delete`] that spares a directory, if that was made after the path's last write.
     DeleteFile,
+    /// Any of the departures above, of a file that goes on at a target.
+    DepartedTo {
+        departure: Box<Departure>,
+        moved_data: Option<Box<MovedData>>,
+        /// See [`Self::parts`].
+        parts: Option<(u8, u8)>,
+        to: Box<Target>,
+    },
+    /// The put of a link or a rename that lists the file's latest writes, so that one which it has missed can still sort
+    /// among them. The index stores it as a put of the base, and a resend in the place of its next part.
+    PutAndResend {
+        attrs: Attrs,
+        writes: Resend,
+    },
+    /// Writes that wait in a [late file](crate::late) to be forwarded. Only the index makes it.
+    Resend(Resend),
 }
 
 /// The changes that an open file can take.
@@ -281,6 +298,8 @@ pub enum Amendment {
     Rewrite {
         seen: Option<Vec<Position>>,
     },
+    /// No rewrite makes it void. Its plain form is an append: like that, it covers nothing, and its bytes may lie anywhere.
+    Resend(Resend),
 }
 
 impl From<Amendment> for Change {
@@ -290,6 +309,7 @@ impl From<Amendment> for Change {
             Amendment::WriteAt { offset, pieces } | Amendment::Patch { offset, pieces, .. } => {
                 Change::WriteAt { offset, pieces }
             }
+            Amendment::Resend(writes) => Change::Append { pieces: writes.pieces },
             Amendment::Truncate { size } => Change::Truncate { size },
             Amendment::SetAttrs { mode, mtime, meta } => Change::SetAttrs { mode, mtime, meta },
             Amendment::TruncateToZero { .. }
@@ -323,14 +343,43 @@ impl Change {
     }
 
     pub fn is_put(&self) -> bool {
-        matches!(self, Change::Put { .. } | Change::PutInParts { .. })
+        matches!(self, Change::Put { .. } | Change::PutInParts { .. } | Change::PutAndResend { .. })
     }
 
     pub fn departure(&self) -> Option<&Departure> {
         match self {
             Change::Departed(departure)
             | Change::DepartedWith { departure, .. }
-            | Change::DepartedInParts { departure, .. } => Some(departure),
+            | Change::DepartedInParts { departure, .. }
+            | Change::DepartedTo { departure, .. } => Some(departure),
+            _ => None,
+        }
+    }
+
+    /// The same departure, of a file that goes on there.
+    pub fn leading_to(self, to: Target) -> Self {
+        let (moved_data, parts, to) = (self.moved_data().cloned().map(Box::new), self.parts(), to.into());
+        match self {
+            Change::Departed(departure)
+            | Change::DepartedWith { departure, .. }
+            | Change::DepartedInParts { departure, .. }
+            | Change::DepartedTo { departure, .. } => Change::DepartedTo { departure, moved_data, parts, to },
+            change => change,
+        }
+    }
+
+    /// Where the file goes on and what a writer there names, if it is a departure with this key that says so.
+    pub fn target(&self, key: OrderKey) -> Option<(&crate::Path, OrderKey)> {
+        let Change::DepartedTo { to, parts, .. } = self else { return None };
+        let session = key.session.wrapping_sub(parts.map_or(0, |(part, _)| part.into()));
+        Some((&to.path, to.born.unwrap_or(OrderKey { session, ..key })))
+    }
+
+    pub fn resend(&self) -> Option<&Resend> {
+        match self {
+            Change::ToFile { amendment: Amendment::Resend(writes), .. } | Change::Resend(writes) => {
+                Some(writes)
+            }
             _ => None,
         }
     }
@@ -350,6 +399,10 @@ impl Change {
             Change::DepartedWith { departure, moved_data } => {
                 Change::DepartedInParts { departure, moved_data, part, last }
             }
+            Change::DepartedTo { departure, moved_data, to, .. } => {
+                let moved_data = Some(moved_data.unwrap_or_default());
+                Change::DepartedTo { departure, moved_data, parts: Some((part, last)), to }
+            }
             change => change,
         }
     }
@@ -359,6 +412,7 @@ impl Change {
         match *self {
             Change::PutInParts { last, .. } => Some((0, last)),
             Change::DepartedInParts { part, last, .. } => Some((part, last)),
+            Change::DepartedTo { parts, .. } => parts,
             _ => None,
         }
     }
@@ -368,6 +422,7 @@ impl Change {
             Change::DepartedWith { moved_data, .. } | Change::DepartedInParts { moved_data, .. } => {
                 Some(moved_data)
             }
+            Change::DepartedTo { moved_data, .. } => moved_data.as_deref(),
             _ => None,
         }
     }
@@ -417,10 +472,13 @@ impl Change {
             Change::PutInParts { attrs, pieces, .. } => (Change::Put { attrs, pieces }, None),
             Change::Departed(departure)
             | Change::DepartedWith { departure, .. }
-            | Change::DepartedInParts { departure, .. } => (Change::MovedAway(departure.moved), None),
+            | Change::DepartedInParts { departure, .. }
+            | Change::DepartedTo { departure, .. } => (Change::MovedAway(departure.moved), None),
             Change::RewriteAs { .. } => (Change::Rewrite, None),
             Change::SetDir { mtime, .. } => (Change::EnsureDir { mtime }, None),
             Change::DeleteFile => (Change::Delete, None),
+            Change::Resend(writes) => (Amendment::Resend(writes).into(), None),
+            Change::PutAndResend { attrs, writes } => (Change::Put { attrs, pieces: writes.pieces }, None),
             change => (change, None),
         }
     }
@@ -441,11 +499,15 @@ impl Change {
                 ..
             } => pieces,
             Change::PutInParts { pieces, .. } => pieces,
+            Change::ToFile { amendment: Amendment::Resend(writes), .. }
+            | Change::PutAndResend { writes, .. }
+            | Change::Resend(writes) => writes.pieces(),
             Change::Unsaved(file) => &file.pieces,
             _ => &[],
         }
     }
 
+    /// `None` also for resent writes, whose pieces are counted.
     pub fn pieces_mut(&mut self) -> Option<&mut Vec<Piece>> {
         match self {
             Change::Put { pieces, .. } | Change::Append { pieces } | Change::WriteAt { pieces, .. } => {
@@ -478,6 +540,14 @@ impl Change {
             }
             Change::Delete | Change::MovedAway(_) | Change::Departed(_) | Change::DepartedWith { .. } => {
                 return Ok(());
+            }
+            Change::DepartedTo { .. } => return Ok(()),
+            Change::Resend(_) => return Err("a resent write must name its file".into()),
+            Change::PutAndResend { attrs, writes } => {
+                writes.check(true).map(|()| (0, writes.pieces(), meta_bytes(&attrs.meta)))?
+            }
+            Change::ToFile { amendment: Amendment::Resend(writes), .. } => {
+                writes.check(false).map(|()| (0, writes.pieces(), 0))?
             }
             Change::Rewrite | Change::RewriteAs { .. } | Change::EnsureDir { .. } => return Ok(()),
             Change::Dismiss(_) | Change::DepartedInParts { .. } | Change::DeleteFile => return Ok(()),

@@ -26,6 +26,14 @@ pub struct Departure {
     pub is_last: bool,
 }
 
+/// Where a file goes on that has left its path. The writes that it left behind are [forwarded](crate::resend::Forward) there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Target {
+    pub path: Path,
+    /// What a writer there names, unless the same operation puts the file there.
+    pub born: Option<OrderKey>,
+}
+
 /// What has become of a file or a directory since it began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {

@@ -34,6 +34,7 @@ pub mod path;
 mod pattern;
 pub mod query;
 pub mod ranges;
+pub mod resend;
 pub mod retained;
 pub mod search;
 mod share;

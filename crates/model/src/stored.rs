@@ -1,12 +1,14 @@
 //! A [`Change`] as lanes and the index store it: encoded, and after a mark if it gives bytes to an open file,
-//! or is a put that expects a [vacant] path.
+//! is a put that expects a [vacant] path, or is a write by path that leaves a hard link whole.
 //!
 //! Releases before 0.9.0 wrote no marks, and freed the bytes of void writes. A site that sought those would fail its flushes.
+//! Before 0.14.0 a write by path made its name a file of its own.
 
-use crate::Change;
+use crate::change::{Amendment, Verb};
 use crate::codec::{self, Damaged};
 use crate::history::seen::Outlook;
 use crate::lost::vacant;
+use crate::{Change, OrderKey};
 
 /// No encoded change starts with it.
 const MARK: u8 = 0x7f;
@@ -58,11 +60,29 @@ pub fn outlook(stored: &[u8]) -> Option<Outlook> {
 pub fn encode_into(change: &Change, out: &mut Vec<u8>) {
     let is_marked = match change {
         Change::ToFile { .. } => !change.pieces().is_empty(),
-        Change::Put { attrs, .. } | Change::PutInParts { attrs, .. } => vacant::find(&attrs.meta).is_some(),
+        Change::Put { attrs, .. } | Change::PutInParts { attrs, .. } | Change::PutAndResend { attrs, .. } => {
+            vacant::find(&attrs.meta).is_some()
+        }
+        Change::Append { .. } | Change::WriteAt { .. } | Change::Truncate { .. } => true,
         _ => false,
     };
     out.extend(is_marked.then_some(MARK));
     codec::encode_into(change, out);
+}
+
+/// The two records as which the index stores a [`Change::PutAndResend`] with this key.
+pub fn put_and_resend(stored: &[u8], born: OrderKey) -> Option<[Vec<u8>; 2]> {
+    if Verb::as_stored(stored)? != Verb::PutAndResend {
+        return None;
+    }
+    let Change::PutAndResend { attrs, mut writes } = decode(stored).ok()? else { return None };
+    let outlook = &stored[..stored.len() - split_outlook(stored).1.len()];
+    let put = Change::Put { attrs, pieces: writes.take_base() };
+    Some([put, Change::ToFile { born, amendment: Amendment::Resend(writes) }].map(|change| {
+        let mut record = outlook.to_vec();
+        encode_into(&change, &mut record);
+        record
+    }))
 }
 
 /// The lags with the mark, which may be empty, and the encoded change.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::compat::ties_of_version_1;
 use crate::origin::{Descent, Identity};
 use crate::query::Stat;
-use crate::{Kind, Meta, Path, Time, codec};
+use crate::{Kind, Meta, OrderKey, Path, Time, codec};
 
 /// In a put, all of the file's ties. It sorts early, so it stays in the put of a file whose metadata takes several records.
 const TIES: &str = "\0ties";
@@ -50,13 +50,26 @@ pub struct Ties {
 }
 
 /// The operations that have made a file's bytes, under any of its names. Names with the same have the same bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// Only those with the same can be compared. It is zero unless [0.9.0](Ties::begin_history) linked or renamed the name.
     pub since: u64,
     pub writes: u64,
     /// A hash of their keys.
     pub digest: u64,
+}
+
+impl History {
+    /// After one more write.
+    pub fn then(self, key: OrderKey) -> Self {
+        Self { writes: self.writes.saturating_add(1), digest: digest(self.digest, key), ..self }
+    }
+}
+
+/// Adds an operation to the hash of those before it.
+pub fn digest(before: u64, key: OrderKey) -> u64 {
+    let key = u128::from(key.time) << 64 | u128::from(key.session);
+    xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), before)
 }
 
 impl Stat {

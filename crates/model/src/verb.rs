@@ -33,6 +33,11 @@ pub enum Verb {
     SetDir,
     /// And this as [`Self::Delete`].
     DeleteFile,
+    /// And these as moved away, and as a put.
+    DepartedTo,
+    PutAndResend,
+    /// And this as an append.
+    Resend,
 }
 
 /// The start of an [`Amendment`](crate::change::Amendment).
@@ -48,6 +53,7 @@ pub enum Amends {
     StartOver,
     TruncateToZero,
     Rewrite,
+    Resend,
 }
 
 impl Verb {
@@ -59,8 +65,9 @@ impl Verb {
     pub fn of(stored: &[u8]) -> Option<Self> {
         Some(match Self::as_stored(stored)? {
             Verb::DeleteFile => Verb::Delete,
-            Verb::Departed | Verb::DepartedWith | Verb::DepartedInParts => Verb::MovedAway,
-            Verb::PutInParts => Verb::Put,
+            Verb::Departed | Verb::DepartedWith | Verb::DepartedInParts | Verb::DepartedTo => Verb::MovedAway,
+            Verb::PutInParts | Verb::PutAndResend => Verb::Put,
+            Verb::Resend => Verb::Append,
             Verb::RewriteAs => Verb::Rewrite,
             Verb::SetDir => Verb::EnsureDir,
             verb => verb,

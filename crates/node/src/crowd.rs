@@ -59,6 +59,8 @@ fn path_of(request: &Request) -> Option<&Path> {
             | Read::Fate { path, .. }
             | Read::AnyVoid { path, .. }
             | Read::SizeAfter { path, .. }
+            | Read::Writes { path, .. }
+            | Read::Whereabouts { path, .. }
             | Read::Lifespan { path, .. }
             | Read::Growth { path, .. } => Some(path),
             Read::List { dir, .. } | Read::Changes { dir, .. } => Some(dir),

@@ -13,7 +13,7 @@ pub(crate) fn awaited_by(edits: &[Edit]) -> Option<Time> {
     match edits {
         [
             Edit { change: Change::Put { pieces, .. }, .. },
-            Edit { change: Change::DepartedWith { departure, .. }, .. },
+            Edit { change: Change::DepartedTo { departure, moved_data: Some(_), .. }, .. },
         ] if pieces.is_empty() => Some(departure.began.time),
         _ => None,
     }
@@ -40,7 +40,7 @@ impl Op {
         for edit in &mut self.edits {
             match &mut edit.change {
                 Change::Put { pieces, .. } => pieces.push(piece),
-                Change::DepartedWith { moved_data, .. } => {
+                Change::DepartedTo { moved_data: Some(moved_data), .. } => {
                     **moved_data = MovedData::of(&[piece], moved_data.losses)
                 }
                 _ => {}

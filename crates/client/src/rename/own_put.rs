@@ -3,7 +3,7 @@
 
 use plait_model::change::MovedData;
 use plait_model::change::meta_bytes;
-use plait_model::late::{Departure, Fate};
+use plait_model::late::{Departure, Fate, Target};
 use plait_model::query::{Lineage, Stat};
 use plait_model::{Attrs, Change, CutName, Kind, Moved, OrderKey, Path, limits};
 use plait_protocol::session::Draft;
@@ -67,6 +67,7 @@ impl Session {
         };
         let is_plain = stat.kind == Kind::File
             && stat.ties.names().is_empty()
+            && stat.lineage.writes <= 1
             && meta_bytes(&stat.meta) <= limits::META / 2
             && target.is_none_or(|old| !old.is_dir());
         (is_plain && ends[0] != ends[1]).then_some(Untouched { stat, put: put.key, losses, mark })
@@ -93,9 +94,11 @@ impl Session {
         let moved = Moved { through: Some(put), seen: Vec::new() };
         let departure = Departure { moved, began: put, opening: put, is_last: true }.into();
         let moved_data = MovedData { ranges: Vec::new(), losses }.into();
+        let departure = Change::DepartedWith { departure, moved_data }
+            .leading_to(Target { path: to.clone(), born: None });
         let edits = vec![
             Edit { path: to.clone(), change: Change::Put { attrs, pieces: Vec::new() } },
-            Edit { path: stat.path, change: Change::DepartedWith { departure, moved_data } },
+            Edit { path: stat.path, change: departure },
         ];
         self.queue_whole(vec![Draft { edits, ..Draft::default() }], self.1.timeout).await
     }

@@ -92,6 +92,8 @@ fn of_read(read: &Read) -> Need {
         | Read::Lost(_)
         | Read::History(_)
         | Read::SizeAfter { .. }
+        | Read::Writes { .. }
+        | Read::Whereabouts { .. }
         | Read::Lifespan { .. }
         | Read::Search(..)
         | Read::EntryTimes(_) => Need::Read,
@@ -115,6 +117,8 @@ pub fn gives_layout(call: &Call) -> bool {
         Read::Layout(_)
             | Read::PlainLayout { .. }
             | Read::MoreLayout { .. }
+            | Read::Writes { .. }
+            | Read::Whereabouts { .. }
             | Read::Lost(plait_model::lost::LostQuery::Layout { .. })
             | Read::List { detail: Detail::Layout, .. }
     )

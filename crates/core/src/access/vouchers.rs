@@ -6,6 +6,7 @@
 use plait_model::access::{Allowance, Policy, Secret, Shown, Voucher};
 use plait_model::ids::SECOND;
 use plait_model::query::File;
+use plait_model::resend::Vouchers;
 use plait_model::{Container, Deps, Piece, Time};
 use plait_protocol::wire::client::{Op, Value};
 
@@ -39,10 +40,25 @@ impl<'a> Signer<'a> {
             .collect()
     }
 
+    fn vouch_by_block<'p>(&self, pieces: impl Iterator<Item = &'p Piece>) -> Vouchers {
+        Vouchers(
+            pieces.filter_map(Piece::block).map(|it| (it, self.secret.vouch(self.container, &it))).collect(),
+        )
+    }
+
     pub fn vouch_for_layouts(&self, value: &mut Value) {
         let vouch = |file: &mut File| file.vouchers = self.vouch(&file.pieces);
         match value {
             Value::Layout(Some(file)) => vouch(file),
+            Value::Writes(Some(file)) => {
+                let written = file.writes.iter().flat_map(|write| &write.pieces);
+                file.vouchers = self.vouch_by_block(file.base.iter().flatten().chain(written));
+            }
+            Value::Whereabouts(all) => {
+                all.renames.iter_mut().for_each(|it| {
+                    it.vouchers = self.vouch_by_block(it.late.iter().flat_map(|late| late.writes.pieces()))
+                });
+            }
             Value::List(pages) => {
                 for packed in &mut pages.0 {
                     let Ok(mut page) = packed.clone().unpack() else { continue };

@@ -30,7 +30,9 @@ pub enum Role {
 impl Role {
     pub fn of(change: &Change, key: OrderKey) -> Self {
         match change {
-            Change::Put { attrs, .. } | Change::PutInParts { attrs, .. } => match attrs.kind {
+            Change::Put { attrs, .. }
+            | Change::PutInParts { attrs, .. }
+            | Change::PutAndResend { attrs, .. } => match attrs.kind {
                 Kind::File if Ties::of(&attrs.meta).is_none_or(|ties| ties.names().is_empty()) => Self::None,
                 Kind::File => Self::LinkedFile,
                 _ => Self::OtherKind,

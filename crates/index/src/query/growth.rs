@@ -75,10 +75,10 @@ fn start_without_repeats(
         } else if !edit.only_extends() || record.byte_mask.is_some() {
             only_grew = false;
         } else if edit.size > edit.was {
-            first.get_or_insert(record.key);
+            first.get_or_insert(record.order);
             if record.is_in(&before.sight.view.cut) {
                 is_log |= matches!(record.change, Change::Append { .. });
-                old.insert(record.key);
+                old.insert(record.order);
             }
         }
         Ok(Continue(()))
@@ -86,10 +86,10 @@ fn start_without_repeats(
     let Some(&oldest) = old.first().filter(|_| only_grew && is_log) else { return Ok(None) };
     // The earlier cut may have had an append, and yet not shown it.
     before.replay(name, &earlier, Wanted::KeysFrom(oldest), |record, edit, _| {
-        if let Some(edit) = edit.filter(|_| record.key >= oldest) {
+        if let Some(edit) = edit.filter(|_| record.order >= oldest) {
             only_grew &= edit.only_extends();
             if edit.size > edit.was {
-                old.remove(&record.key);
+                old.remove(&record.order);
             }
         }
         Ok(Continue(()))
@@ -151,7 +151,7 @@ fn first_gain(now: Reader, before: Reader, name: &[u8], version: &Version) -> Re
                 && record.positions().any(|position| !before.sight.view.contains(position));
         } else {
             only_grew = edit.only_extends() && record.byte_mask.is_none();
-            first.get_or_insert(record.key);
+            first.get_or_insert(record.order);
             gained += 1;
         }
         Ok(if only_grew { Continue(()) } else { Break(()) })
@@ -191,12 +191,16 @@ fn gains(
     let mut page = Gains { reader: now, pieces: Vec::new(), room: now.tuning.growth_bytes };
     let mut next = None;
     now.replay(name, version, Wanted::KeysFrom(start.key), |record, edit, _| {
-        if start.end.is_some_and(|end| record.key > end.last) {
+        if start.end.is_some_and(|end| record.order > end.last) {
             return Ok(Break(()));
         }
-        let is_new = record.key >= start.key && !record.is_in(&before.sight.view.cut);
+        let is_new = record.order >= start.key && !record.is_in(&before.sight.view.cut);
+        // A resend may be the last of a run, and hold more than that.
+        if is_new && start.end.is_some() && edit.as_ref().is_some_and(|edit| !edit.only_extends()) {
+            return Ok(Break(()));
+        }
         let Some(edit) = edit.filter(|_| is_new && counts(record)) else { return Ok(Continue(())) };
-        let skip = if record.key == start.key { start.skip } else { 0 };
+        let skip = if record.order == start.key { start.skip } else { 0 };
         let (hole, gain) = (edit.written.start.saturating_sub(edit.was), edit.size.saturating_sub(edit.was));
         let reached = page.add(name, record, (hole, gain), skip)?;
         // A write of no bytes may begin the file earlier, without which a later one would be void.
@@ -204,7 +208,7 @@ fn gains(
             decided_by.extend(record.positions());
         }
         if reached < gain {
-            next = Some(GrowthCursor { key: record.key, skip: reached, starts_over: false, ..start });
+            next = Some(GrowthCursor { key: record.order, skip: reached, starts_over: false, ..start });
             return Ok(Break(()));
         }
         Ok(Continue(()))
@@ -279,7 +283,7 @@ fn next_link(
 
 /// Whether a follower that starts over on `version` may not find the write there.
 fn is_gone(record: &Record, version: &Version, shortened: Option<OrderKey>) -> bool {
-    Some(record.key) < shortened
+    Some(record.order) < shortened
         || version.has_ended(record.key)
         || record.to_file.is_some_and(|born| version.has_ended(born))
         || version.emptied.iter().any(|emptying| emptying.takes(record))
@@ -356,7 +360,7 @@ fn first_run(
     if let Some(oldest) = spans.last().filter(|_| after.is_none() && version.overwrites > 0) {
         now.replay(name, version, Wanted::KeysFrom(oldest.lowest), |record, edit, _| {
             if is_new(record) && edit.is_some_and(|edit| edit.size < edit.was) {
-                shortened = Some(record.key);
+                shortened = Some(record.order);
             }
             Ok(Continue(()))
         })?;
@@ -366,7 +370,7 @@ fn first_run(
         if !carries_on && !has_append && !is_rotated {
             continue;
         }
-        let (mut run, mut is_owed) = (None, false);
+        let (mut run, mut is_owed) = (None::<(OrderKey, OrderKey)>, false);
         now.replay(
             name,
             &*now.version_through(name, highest)?,
@@ -378,7 +382,10 @@ fn first_run(
                 let is_no_file =
                     matches!(&record.change, Change::Put { attrs, .. } if attrs.kind != Kind::File);
                 if edit.only_extends() && record.byte_mask.is_none() && !is_no_file {
-                    run = Some((run.map_or(record.key, |(first, _)| first), record.key));
+                    run =
+                        Some(run.map_or((record.order, record.key), |(first, last)| {
+                            (first, record.key.max(last))
+                        }));
                     is_owed |= (carries_on || is_rotated || matches!(record.change, Change::Append { .. }))
                         && edit.size > edit.was
                         && is_gone(record, version, shortened);

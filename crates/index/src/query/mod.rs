@@ -15,6 +15,8 @@ mod search;
 mod size;
 mod usage;
 mod voids;
+mod whereabouts;
+mod writes;
 
 use std::sync::Arc;
 
@@ -124,6 +126,14 @@ pub fn answer(
             Query::SizeAfter { path, key } => {
                 let name = key::name(container, path.as_bytes());
                 Found::Size(size::size_after(now, &name, *key, &mut decided_by)?)
+            }
+            &Query::Writes { ref path, most, with_base } => {
+                let name = key::name(container, path.as_bytes());
+                Found::Writes(writes::latest(now, &name, most, with_base, &mut decided_by)?.map(Box::new))
+            }
+            Query::Whereabouts { path, born } => {
+                let name = key::name(container, path.as_bytes());
+                Found::Whereabouts(whereabouts::find(now, &name, *born, &mut decided_by)?)
             }
             Query::Search(search) => Found::Searched(search::page(now, container, search, &mut decided_by)?),
             &Query::Containers { only_shown } => {

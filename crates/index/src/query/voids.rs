@@ -1,7 +1,7 @@
 //! Which writes through open files are void in a view. Their writer and the status go by one rule: the view has a
 //! record that [voids](crate::voided) the write, and no rename that took it to another path all the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::change::Verb;
 use plait_model::ids::DAY;
@@ -37,12 +37,14 @@ struct Notes<'a> {
     sound: BTreeMap<Vec<u8>, Ends>,
     /// By name and beginning.
     restored: BTreeMap<(Vec<u8>, OrderKey), bool>,
+    /// The records that have shown writes to be forwarded.
+    forwards: BTreeSet<Position>,
 }
 
 impl<'a> Notes<'a> {
     fn new(now: Reader<'a>) -> Self {
-        let (renames, dismissed, ends, sound, restored) = Default::default();
-        Self { now, renames, dismissed, ends, sound, restored }
+        let (renames, dismissed, ends, sound, restored, forwards) = Default::default();
+        Self { now, renames, dismissed, ends, sound, restored, forwards }
     }
 
     /// Whether the write in this row is void.
@@ -68,7 +70,23 @@ impl<'a> Notes<'a> {
         let carries = |rename: &Rename| {
             rename.carries(born, is_rewrite, write) && !truncation.is_some_and(|key| rename.has_seen(key))
         };
-        Ok(!self.renames(name, born)?.iter().any(carries))
+        Ok(!self.renames(name, born)?.iter().any(carries)
+            && !self.is_forwarded(name, born, is_rewrite, write)?)
+    }
+
+    fn is_forwarded(
+        &mut self,
+        name: &[u8],
+        born: OrderKey,
+        has_offset: bool,
+        write: OrderKey,
+    ) -> Result<bool> {
+        let (now, mut decided_by, mut is_forwarded) = (self.now, Vec::new(), false);
+        for rename in self.renames(name, born)?.iter().filter(|it| it.leaves(born, has_offset, write)) {
+            is_forwarded = is_forwarded || rename.has_forwarded(now, name, write, &mut decided_by)?;
+        }
+        self.forwards.extend(decided_by);
+        Ok(is_forwarded)
     }
 
     /// Whether a declared loss has undone the put or the rename that ended the write's file, and that file is there again.
@@ -143,7 +161,9 @@ impl<'a> Notes<'a> {
     fn is_last_void(&mut self, name: &[u8], fills: &Fills, decided_by: &mut Vec<Position>) -> Result<bool> {
         let (now @ Reader { table, sight, .. }, &Fills { born, last, .. }) = (self.now, fills);
         let has_offset = fills.has_offset && !fills.is_shared;
-        if self.renames(name, born)?.iter().any(|rename| rename.carries(born, has_offset, last)) {
+        if self.renames(name, born)?.iter().any(|rename| rename.carries(born, has_offset, last))
+            || self.is_forwarded(name, born, has_offset, last)?
+        {
             return Ok(false);
         } else if has_record(now, name, &[Verb::Put, Verb::Delete], born..last, decided_by)? {
             return Ok(true);
@@ -183,6 +203,7 @@ pub fn any(now: Reader, name: &[u8], fills: &Fills, decided_by: &mut Vec<Positio
     }
     let is_void = notes.is_last_void(name, fills, decided_by)?;
     decided_by.extend(notes.renames.values().flatten().map(|rename| rename.position));
+    decided_by.extend(notes.forwards);
     Ok(is_void)
 }
 

@@ -14,5 +14,6 @@ mod open_files;
 mod reclaim;
 mod reference;
 mod repairs;
+mod resent;
 mod rig;
 mod traps;

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use plait_model::change::Amendment;
 use plait_model::cut::EVERY_LOG;
 use plait_model::query::{Lineage, Stat};
+use plait_model::ties::digest;
 use plait_model::{Change, Kind, Moved, OrderKey, Position};
 
 use super::rig::{self, Byte, Written, bytes};
-use crate::fold::digest;
 
 #[derive(Default)]
 pub struct Folded {
@@ -136,6 +136,9 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             | Change::Departed(_)
             | Change::DepartedWith { .. }
             | Change::DepartedInParts { .. }
+            | Change::DepartedTo { .. }
+            | Change::PutAndResend { .. }
+            | Change::Resend(_)
             | Change::PutInParts { .. }
             | Change::RewriteAs { .. }
             | Change::SetDir { .. }

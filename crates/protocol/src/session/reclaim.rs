@@ -68,7 +68,7 @@ impl Reclaim {
 /// The put and the departure of a rename that moves one file in one operation.
 pub(super) fn ends_of(op: &Op) -> Option<(&Edit, &Edit)> {
     match &op.edits[..] {
-        [put @ Edit { change: Change::Put { attrs, .. }, .. }, from]
+        [put @ Edit { change: Change::Put { attrs, .. } | Change::PutAndResend { attrs, .. }, .. }, from]
             if attrs.kind == Kind::File && from.change.departure().is_some() && !op.more =>
         {
             let is_claimed = |edit: &Edit| {

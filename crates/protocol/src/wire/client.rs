@@ -12,6 +12,7 @@ use plait_model::late::{Fate, Fills};
 use plait_model::lost::{Hidden, LostQuery, salvaged};
 use plait_model::page::Pages;
 use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat, Voided};
+use plait_model::resend::{Whereabouts, Writes};
 use plait_model::retained::Claim;
 use plait_model::search::{Search, Searched};
 use plait_model::status::{Inventory, Leftovers, Status};
@@ -150,6 +151,7 @@ impl Op {
                 edit.change,
                 Put { .. }
                     | PutInParts { .. }
+                    | PutAndResend { .. }
                     | Append { .. }
                     | WriteAt { .. }
                     | Truncate { .. }
@@ -293,6 +295,17 @@ pub enum Read {
     },
     /// If the index is split some other way, the answer is [`Value::Shards`].
     Search(ShardId, Box<Search>),
+    /// The `most` latest writes of a regular file and, `with_base`, what lies under them.
+    Writes {
+        path: Path,
+        most: u32,
+        with_base: bool,
+    },
+    /// Of the file that began at `born`.
+    Whereabouts {
+        path: Path,
+        born: plait_model::OrderKey,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -549,4 +562,6 @@ pub enum Value {
     /// With whether every shard has finished counting.
     ConflictCounts(Vec<(Container, u64)>, bool),
     Authors(Vec<Option<String>>),
+    Writes(Option<Box<Writes>>),
+    Whereabouts(Whereabouts),
 }

@@ -316,6 +316,12 @@ impl Reading {
             &Read::SizeAfter { ref path, key } => {
                 vec![self.owner(path, Query::SizeAfter { path: path.clone(), key })]
             }
+            &Read::Writes { ref path, most, with_base } => {
+                vec![self.owner(path, Query::Writes { path: path.clone(), most, with_base })]
+            }
+            &Read::Whereabouts { ref path, born } => {
+                vec![self.owner(path, Query::Whereabouts { path: path.clone(), born })]
+            }
             &Read::Containers { only_shown } => self.everyone(Query::Containers { only_shown }).collect(),
             Read::Search(shard, search) => {
                 self.everyone(Query::Search(search.clone())).filter(|(it, _)| it == shard).collect()
@@ -387,14 +393,18 @@ impl Reading {
                 }
                 Value::ConflictCounts(all, are_whole)
             }
-            Read::Fate { .. } | Read::AnyVoid { .. } | Read::SizeAfter { .. } => {
-                match found.flatten().next() {
-                    Some(Found::Size(size)) => Value::Size(size),
-                    Some(Found::Fate(fate)) => Value::Fate(fate),
-                    Some(Found::AnyVoid(is_void)) => Value::AnyVoid(is_void),
-                    _ => Value::Nothing,
-                }
-            }
+            Read::Fate { .. }
+            | Read::AnyVoid { .. }
+            | Read::SizeAfter { .. }
+            | Read::Writes { .. }
+            | Read::Whereabouts { .. } => match found.flatten().next() {
+                Some(Found::Size(size)) => Value::Size(size),
+                Some(Found::Fate(fate)) => Value::Fate(fate),
+                Some(Found::AnyVoid(is_void)) => Value::AnyVoid(is_void),
+                Some(Found::Writes(writes)) => Value::Writes(writes),
+                Some(Found::Whereabouts(it)) => Value::Whereabouts(it),
+                _ => Value::Nothing,
+            },
             Read::Containers { .. } => {
                 let names = |found| if let Some(Found::Containers(it)) = found { it } else { Vec::new() };
                 Value::Containers(found.flat_map(names).collect())

@@ -25,6 +25,7 @@ pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
         applied.extend((!record.is_metadata_only).then_some(record.key));
         Ok(ControlFlow::Continue(()))
     })?;
+    applied.sort_unstable();
     let retained = Retained { floor: now.sight.view.cut.clone(), ..Retained::default() };
     let absent = Absent::declared(now.sight.lost);
     let (mut judge, mut survivors) = (Judge::new(&retained, absent), Survivors::default());

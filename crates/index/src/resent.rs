@@ -1,0 +1,97 @@
+//! Puts [resent writes](plait_model::resend) where they apply among a file's own.
+//!
+//! A resend is stored under its own key, and masks, snapshots and pruning go by that. Only the fold takes it apart. The
+//! records from the first key of its oldest write up to the resend are a *run*, which is sorted and applied as a whole.
+
+use std::ops::RangeInclusive;
+
+use plait_model::OrderKey;
+use rustc_hash::FxHashMap;
+
+use crate::error::Result;
+use crate::fold::{self, Shape};
+use crate::history::Reader;
+use crate::record::Record;
+use crate::version::Version;
+
+/// The keys of a path's runs, newest first. Those that overlap are one.
+#[derive(Default)]
+pub struct Runs(Vec<RangeInclusive<OrderKey>>);
+
+impl Runs {
+    /// Takes the next record that applies, on the way down.
+    pub fn pass(&mut self, record: &Record) {
+        let Some(writes) = &record.resend else { return };
+        let low = writes.keys().fold(record.key, OrderKey::min);
+        match self.0.last_mut().filter(|run| run.contains(&record.key)) {
+            Some(run) => *run = low.min(*run.start())..=*run.end(),
+            None => self.0.push(low..=record.key),
+        }
+    }
+
+    pub fn lowest(&self) -> Option<OrderKey> {
+        self.0.last().map(|run| *run.start())
+    }
+
+    /// On the way up: whether the record with this key is in a run, and if so whether it is the last.
+    pub fn ends_with(&mut self, key: OrderKey) -> Option<bool> {
+        self.0.last().filter(|run| run.contains(&key))?;
+        Some(self.0.pop_if(|run| *run.end() == key).is_some())
+    }
+}
+
+impl Reader<'_> {
+    /// Takes whole runs and other records of `version` that follow `shape`, oldest first, and gives them in the order in
+    /// which they apply. A write that comes twice applies once, and stands for both copies.
+    pub fn arrange(
+        &self,
+        name: &[u8],
+        version: &Version,
+        mut shape: Shape,
+        records: Vec<Record>,
+    ) -> Result<Vec<Record>> {
+        if records.iter().all(|record| record.resend.is_none()) {
+            return Ok(records);
+        }
+        // Each with the number of its stretch. No write passes from one to another.
+        let mut all: Vec<(usize, Record)> = Vec::with_capacity(records.len());
+        let (mut stretch, mut places) = (0, FxHashMap::default());
+        for record in records {
+            if version.is_void(&record, &shape) {
+                all.push((stretch, record));
+                continue;
+            }
+            let began = shape.file.began;
+            shape.apply(&record);
+            if record.resend.is_none() && (shape.file.began != began || fold::sets_history(&record, began)) {
+                places.insert(record.key, all.len());
+                all.push((stretch + 1, record));
+                stretch += 2;
+                continue;
+            }
+            for write in record.into_writes(self.table, name, self.sight.lost)? {
+                let place = *places.entry(write.order).or_insert(all.len());
+                match all.get_mut(place).filter(|_| write.is_resent) {
+                    Some((_, first)) => first.add_copy(&write),
+                    None => all.push((stretch, write)),
+                }
+            }
+        }
+        all.sort_by_key(|(stretch, record)| (*stretch, record.order));
+        let mut all: Vec<_> = all.into_iter().map(|(_, record)| record).collect();
+        // A follower's place in the file is a key, so the put gets one below those of the writes that it has missed.
+        let mut next = None;
+        for record in all.iter_mut().rev() {
+            if let Some(next) = next.filter(|&next| !record.is_resent && next <= record.order) {
+                record.order = before(next);
+            }
+            next = Some(record.order);
+        }
+        Ok(all)
+    }
+}
+
+/// A key right below this one.
+pub fn before(OrderKey { time, session }: OrderKey) -> OrderKey {
+    OrderKey { time: time.saturating_sub((session == 0).into()), session: session.wrapping_sub(1) }
+}
