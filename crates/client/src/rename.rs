@@ -146,20 +146,20 @@ impl Plan {
 
     async fn add(&mut self, view: &Reader, file: File, to: Path, kind: Relocation) -> Result<()> {
         let File { stat, pieces, moved, vouchers } = view.whole_layout(file).await?;
-        let is_one_put = stat.lineage.writes == 1 && moved.through >= stat.lineage.born;
-        let departures = (!kind.keeps_source())
-            .then(|| parts::departures(&stat, moved, &MovedData::of(&pieces, self.losses)));
-        let target = Target { path: to.clone(), born: None };
-        let lead = |it: Change| if stat.kind == Kind::File { it.leading_to(target.clone()) } else { it };
-        let mut departures: Vec<_> = departures.into_iter().flatten().map(lead).collect();
         let mut attrs = kind.attrs_of(&stat, &to, &mut self.links);
         if self.is_below_top || kind == Relocation::NewLink {
             vacant::insert(&mut attrs.meta, &pieces);
         }
-        let mut listed = None;
-        if kind.lists_writes_of(&stat) && !is_one_put && departures.len() <= 1 {
+        let (is_one_put, mut listed) = (stat.lineage.writes == 1 && moved.through >= stat.lineage.born, None);
+        if kind.lists_writes_of(&stat) && !is_one_put && moved.seen.len() <= parts::MOST_SEEN {
             listed = view.listing_put(&stat.path, attrs.clone()).await?;
         }
+        let named = listed.as_ref().map_or(&pieces[..], |(put, _)| put.pieces());
+        let departures = (!kind.keeps_source())
+            .then(|| parts::departures(&stat, moved, &MovedData::of(named, self.losses)));
+        let target = Target { path: to.clone(), born: None };
+        let lead = |it: Change| if stat.kind == Kind::File { it.leading_to(target.clone()) } else { it };
+        let mut departures: Vec<_> = departures.into_iter().flatten().map(lead).collect();
         let mut arrivals = listed.map_or_else(|| parts::arrivals(attrs, pieces, vouchers), |put| vec![put]);
         let too_long = |_| Error::Invalid(format!("{:?} has too many pieces to rename or copy", stat.path));
         let last = u8::try_from(arrivals.len().max(departures.len()) - 1).map_err(too_long)?;

@@ -225,6 +225,8 @@ impl Record {
         let Some(writes) = self.resend.take() else { return Ok(vec![self]) };
         (self.change, self.is_metadata_only, self.is_sparse) =
             (Change::Resend(Resend::default()), false, false);
+        // Those that a put lists are lost with it, as its own bytes are.
+        let is_listed = self.to_file.is_some_and(|born| born.time == self.key.time);
         let mut all = Vec::with_capacity(writes.len() + 1);
         for write in writes.iter() {
             let order = write.key;
@@ -233,6 +235,7 @@ impl Record {
             let mut write =
                 Self { order, is_resent: true, change: change.split_file().0, byte_mask, ..self.clone() };
             write.look_for(table, name, Absent::declared(lost))?;
+            write.is_metadata_only &= !is_listed;
             all.push(write.less_lost_append());
         }
         all.push(self);
@@ -319,7 +322,7 @@ impl Record {
         })?;
         (self.is_metadata_only, self.is_sparse, self.undated_loss) =
             (is_metadata_only, is_sparse, undated_loss);
-        if pieces >= limits::PIECES && matches!(self.change, Change::Put { .. }) {
+        if (pieces >= limits::PIECES || self.parts.is_some()) && matches!(self.change, Change::Put { .. }) {
             pieces += self.look_at_later_parts(table, name, absent)?;
         }
         self.is_metadata_only |= self.loss_of_a_part(table, name, absent.lost)?.is_some();

@@ -8,7 +8,7 @@ use plait_model::query::Stat;
 use plait_model::{Attrs, Change, Kind, Meta, Moved, Piece, limits};
 
 /// Sessions that one record carries away from the old path.
-const MOST_SEEN: usize = limits::PIECES / 4;
+pub const MOST_SEEN: usize = limits::PIECES / 4;
 
 /// The changes that make the file at a new path, in order, each with the vouchers for its pieces.
 pub fn arrivals(attrs: Attrs, pieces: Vec<Piece>, vouchers: Vec<Voucher>) -> Vec<(Change, Vec<Voucher>)> {

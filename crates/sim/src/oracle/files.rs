@@ -197,6 +197,8 @@ struct Departure {
     opening: OrderKey,
     /// The renames from there that its view had.
     earlier: Vec<OrderKey>,
+    /// It stays in its container, so late truncations wait to be forwarded too.
+    has_target: bool,
 }
 
 /// A write through an open file at `old`, which a rename of that file did not see.
@@ -243,13 +245,17 @@ impl Files {
     }
 
     fn keep_if_late(&mut self, old: &Path, key: OrderKey, departure: &Departure) {
-        let Departure { renamed, began, opening, ref earlier } = *departure;
+        let Departure { renamed, began, opening, ref earlier, has_target } = *departure;
         let (&(write, ref entry), &(rename, ref moved)) =
             (&self.entries[old][&key], &self.entries[old][&renamed]);
         let Entry::Effect(Effect::ToFile(born, effect), _) = entry else { return };
-        let writes = match **effect {
-            Effect::Append(_) => Writes::Appended,
-            Effect::WriteAt(..) if *born >= opening => Writes::Placed,
+        let (writes, effect) = match &**effect {
+            Effect::TruncateToZero | Effect::Truncate(_) if !has_target => return,
+            Effect::TruncateToZero | Effect::Truncate(0) => (Writes::Appended, &Effect::Truncate(0)),
+            effect @ Effect::Append(_) => (Writes::Appended, effect),
+            effect @ (Effect::WriteAt(..) | Effect::Truncate(_)) if *born >= opening => {
+                (Writes::Placed, effect)
+            }
             _ => return,
         };
         let had_left = earlier.iter().any(|rename| self.entries[old][rename].1.passes(*born));
@@ -354,7 +360,13 @@ impl Files {
             }
             if !keeps_source {
                 carried.into_iter().for_each(|write| self.carriers.entry(write).or_default().push(op));
-                let departure = Departure { renamed: key, began: born.expect("it exists"), opening, earlier };
+                let departure = Departure {
+                    renamed: key,
+                    began: born.expect("it exists"),
+                    opening,
+                    earlier,
+                    has_target: to.is_some(),
+                };
                 let entries = self.entries.entry(path.clone()).or_default();
                 entries.insert(key, (op, moved));
                 for write in entries.keys().copied().collect::<Vec<_>>() {
