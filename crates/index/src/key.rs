@@ -14,6 +14,7 @@
 //! dismiss  7 | as in the key of a dismissal's record
 //! author   8 | container | 0 | lane | log | 0 | 0
 //! doubtful 9 | as in the key of the write's record
+//! forward  11 | as in the key of a departure's record, with the order key that its late writes name
 //! ```
 
 use plait_model::codec::Damaged;
@@ -60,6 +61,11 @@ pub fn dismissed(name: &[u8]) -> Option<&[u8]> {
 /// Stands for a name in the rows of its [doubtful](crate::void_writes::doubtful) writes.
 pub fn doubtful(name: &[u8]) -> Vec<u8> {
     [&[9], name].concat()
+}
+
+/// Stands for a name in the rows of its files that have had [late writes to forward](crate::unforwarded).
+pub fn unforwarded(name: &[u8]) -> Vec<u8> {
+    [&[11], name].concat()
 }
 
 /// Stands for a name in the row of a log's author.

@@ -24,6 +24,7 @@ use crate::mask::Mask;
 use crate::reclaim::Pruned;
 use crate::record::{self, Record, Records, Sight};
 use crate::table::{Cursor, Rows, Table};
+use crate::unforwarded;
 use crate::walk::{self, Walk};
 
 /// A record that is not in the table yet.
@@ -41,6 +42,8 @@ pub struct Kept {
     pub key: OrderKey,
     /// Of the write or the rename, whichever has just arrived, and of the other.
     pub positions: [Position; 2],
+    /// If it may be forwarded: the name of the old path, and where its file began.
+    pub file: Option<(Vec<u8>, OrderKey)>,
 }
 
 /// One whole departure.
@@ -211,6 +214,11 @@ pub fn renames_in(table: &dyn Table, sight: Sight, name: &[u8], low: OrderKey) -
     let mut parts = stored_parts(table, name, low)?;
     parts.retain(|&(_, position, ..)| sight.has(position));
     Ok(Rename::all(&parts).map(|(_, rename)| rename).collect())
+}
+
+/// In any view or none.
+pub fn stored_renames(table: &dyn Table, name: &[u8], low: OrderKey) -> Result<Vec<Rename>> {
+    Ok(Rename::all(&stored_parts(table, name, low)?).map(|(_, rename)| rename).collect())
 }
 
 pub fn fate(
@@ -392,6 +400,10 @@ impl Finder<'_> {
             key::push_late_record(&mut row, key, position, partner);
             self.rows.push(&row, &[&[record::INLINE], &change]);
         }
-        self.kept.push(Kept { name, key, positions });
+        let file = rename.target.as_ref().map(|_| (old.to_vec(), rename.began));
+        if file.is_some() && self.kept.last().is_none_or(|last| last.file != file) {
+            unforwarded::store(self.rows, old, rename.began, rename.position);
+        }
+        self.kept.push(Kept { name, key, positions, file });
     }
 }

@@ -39,6 +39,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod tuning;
+mod unforwarded;
 mod vacancies;
 mod verdict;
 mod version;

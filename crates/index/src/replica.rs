@@ -31,6 +31,7 @@ use crate::record::{self, Arrival, Sight};
 use crate::summaries::Summaries;
 use crate::table::{DiskTable, Frontier, MemoryTable, Rows, Table};
 use crate::tuning::Tuning;
+use crate::unforwarded::Backlog;
 use crate::vacancies::Vacancies;
 use crate::void_writes::doubtful;
 use crate::voided::Voids;
@@ -62,6 +63,7 @@ pub struct Replica {
     folders: Folders,
     contested: Contested,
     arrivals: Arrivals,
+    backlog: Backlog,
     tuning: Tuning,
 }
 
@@ -113,6 +115,7 @@ impl Replica {
             folders: Folders::default(),
             contested: Contested::new(tuning.writer_slots),
             arrivals: Arrivals::default(),
+            backlog: Backlog::default(),
             pruned: Pruned::default(),
             pruning: Pruned::default(),
             summaries: Summaries::new(tuning.summary_bytes),
@@ -289,9 +292,10 @@ impl Replica {
         if late.is_empty() {
             return;
         }
+        late.iter().flat_map(|kept| &kept.file).for_each(|(old, born)| self.backlog.arrived(old, *born));
         // Like a rewrite, such a record can bring a name about, and does not date the directory.
         let records = |side: usize| {
-            late.iter().map(move |Kept { name, key, positions }| Arrival {
+            late.iter().map(move |Kept { name, key, positions, .. }| Arrival {
                 name,
                 key: *key,
                 position: positions[side],
@@ -327,7 +331,7 @@ impl Replica {
             self.reader(view, lost),
             since,
             (&self.recent, &self.activity),
-            (&self.folders, &self.contested),
+            (&self.folders, &self.contested, &self.backlog),
             asks,
         );
         self.pruned.check_revived(Sight { view, lost })?;
@@ -354,7 +358,7 @@ impl Replica {
             reader,
             None,
             (&self.recent, &self.activity),
-            (&self.folders, &self.contested),
+            (&self.folders, &self.contested, &self.backlog),
             asks,
         );
         self.pruned.check_revived(Sight { view, lost })?;

@@ -206,6 +206,14 @@ impl Writes {
     }
 }
 
+/// A file that a rename took from `path` without some of its writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unforwarded {
+    pub container: crate::Container,
+    pub path: Path,
+    pub born: OrderKey,
+}
+
 /// What a path tells of a file that has had it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Whereabouts {

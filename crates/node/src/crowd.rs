@@ -70,6 +70,7 @@ fn path_of(request: &Request) -> Option<&Path> {
             | Read::Written
             | Read::Exists
             | Read::Voided
+            | Read::Unforwarded
             | Read::History(_)
             | Read::ConflictCounts
             | Read::Containers { .. }

@@ -93,6 +93,7 @@ impl Process {
         }
         let index_dir = dir.join("index");
         let setup = Setup {
+            forwards_late_writes: true,
             me,
             topology: topology.clone(),
             disk,

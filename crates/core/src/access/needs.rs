@@ -71,6 +71,7 @@ fn of_telling(Telling { held, want, wrote, unasked_until, .. }: &Telling) -> Nee
 
 fn of_read(read: &Read) -> Need {
     match read {
+        Read::Unforwarded => Need::Admin,
         // The guard leaves the containers that it cannot read out of a list of void writes.
         Read::View | Read::Nothing | Read::Voided | Read::ConflictCounts | Read::Containers { .. } => {
             Need::Nothing

@@ -29,6 +29,8 @@ pub enum Purpose {
     Containers,
     /// Whose a lost write is.
     Owner,
+    /// Late writes, and where their files are.
+    Forwarding,
 }
 
 /// A read that the node makes for itself, one at a time.

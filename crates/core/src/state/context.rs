@@ -41,6 +41,7 @@ pub struct Context {
     pub(super) me: NodeId,
     pub(super) incarnation: u64,
     pub(super) repair_after: Duration,
+    forwards_late_writes: bool,
     pub(super) io: Io,
     pub(super) cluster: Cluster,
     pub(super) cuts: Cuts,
@@ -65,7 +66,7 @@ pub struct Io {
     pub loopback: VecDeque<Message>,
     pub wake: Now,
     /// One for each [`Purpose`].
-    pub(super) own_reads: [OwnReads; 4],
+    pub(super) own_reads: [OwnReads; 5],
     /// The answers to its own reads that have no [`Purpose`].
     pub(super) other_answers: Vec<(u64, Result<Response, Error>)>,
     rng: StdRng,
@@ -175,6 +176,7 @@ impl Context {
             me: setup.me,
             incarnation,
             repair_after: setup.repair_after,
+            forwards_late_writes: setup.forwards_late_writes,
             io,
             cluster,
             cuts,
@@ -247,6 +249,10 @@ impl Context {
         // A small site catches up with itself, whether or not the cluster knows of it.
         let is_confirmed = self.is_caught_up() && self.cluster.zone != ZoneId::EMPTY;
         if is_confirmed { Message::Topology(topology_update) } else { Message::Introduction(topology_update) }
+    }
+
+    pub fn forwards_late_writes(&self) -> bool {
+        self.forwards_late_writes
     }
 
     pub fn site(&self) -> &Site {
@@ -351,7 +357,7 @@ impl Context {
     pub fn finish(&mut self, (conn, id): Caller, result: Result<Response, Error>) {
         match conn {
             caller::OWN => {
-                if [Purpose::Truncation, Purpose::Owner]
+                if [Purpose::Truncation, Purpose::Owner, Purpose::Forwarding]
                     .iter()
                     .any(|&it| self.io.own_reads[it as usize].awaits(id))
                 {

@@ -36,6 +36,8 @@ pub struct Setup {
     pub retention: Duration,
     /// How long versions stay beyond that.
     pub history: Duration,
+    /// Only a simulation turns it off, since its oracle knows no write that a node makes up.
+    pub forwards_late_writes: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -125,6 +125,7 @@ impl Cluster {
     pub fn start_on(disk: impl Fn(usize) -> Recovered) -> Self {
         let node = |number: usize| {
             let setup = Setup {
+                forwards_late_writes: true,
                 me: id_of(number),
                 topology: topology(),
                 disk: disk(number),

@@ -1,7 +1,7 @@
 //! Answers the queries of one call.
 //!
 //! Each answer that a session is shown comes from its view, and names the records that decided it. The session's later writes
-//! depend on those. Only what serves an operator or a quota names none: `Usage`, `Voided`, `ConflictCounts` and traces.
+//! depend on those. Only what serves an operator or a quota names none: `Usage`, `Voided`, `ConflictCounts`, `Unforwarded` and traces.
 
 mod changes;
 mod containers;
@@ -28,6 +28,7 @@ use plait_model::{Cut, Path, Position, View, limits};
 
 use self::changes::Watchers;
 use self::page::Pager;
+pub use self::whereabouts::oldest as oldest_late_writes;
 use crate::activity::Activity;
 use crate::conflicts::Contested;
 use crate::error::Result;
@@ -36,6 +37,7 @@ use crate::history::Reader;
 use crate::recent::Recent;
 use crate::record::Sight;
 use crate::table::Cursor;
+use crate::unforwarded::Backlog;
 use crate::{key, late};
 
 /// It stops early, once the answers have as much metadata as a reply may.
@@ -43,7 +45,7 @@ pub fn answer(
     now: Reader,
     since: Option<&Cut>,
     (recent, activity): (&Recent, &RwLock<Activity>),
-    (folders, contested): (&Folders, &Contested),
+    (folders, contested, backlog): (&Folders, &Contested, &Backlog),
     asks: &[Ask],
 ) -> Result<Vec<Answer>> {
     let since = since.map(|cut| View::from(Arc::new(cut.clone())));
@@ -107,7 +109,7 @@ pub fn answer(
                         then,
                         None,
                         (recent, activity),
-                        (folders, contested),
+                        (folders, contested, backlog),
                         std::slice::from_ref(&ask),
                     )
                 });
@@ -131,6 +133,7 @@ pub fn answer(
                 let name = key::name(container, path.as_bytes());
                 Found::Writes(writes::latest(now, &name, most, with_base, &mut decided_by)?.map(Box::new))
             }
+            Query::Unforwarded => Found::Unforwarded(backlog.list(now)?),
             Query::Whereabouts { path, born } => {
                 let name = key::name(container, path.as_bytes());
                 Found::Whereabouts(whereabouts::find(now, &name, *born, &mut decided_by)?)

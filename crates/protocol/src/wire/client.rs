@@ -12,7 +12,7 @@ use plait_model::late::{Fate, Fills};
 use plait_model::lost::{Hidden, LostQuery, salvaged};
 use plait_model::page::Pages;
 use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat, Voided};
-use plait_model::resend::{Whereabouts, Writes};
+use plait_model::resend::{Unforwarded, Whereabouts, Writes};
 use plait_model::retained::Claim;
 use plait_model::search::{Search, Searched};
 use plait_model::status::{Inventory, Leftovers, Status};
@@ -301,6 +301,8 @@ pub enum Read {
         most: u32,
         with_base: bool,
     },
+    /// Some files of any container whose late writes wait to be forwarded.
+    Unforwarded,
     /// Of the file that began at `born`.
     Whereabouts {
         path: Path,
@@ -564,4 +566,5 @@ pub enum Value {
     Authors(Vec<Option<String>>),
     Writes(Option<Box<Writes>>),
     Whereabouts(Whereabouts),
+    Unforwarded(Vec<Unforwarded>),
 }

@@ -319,6 +319,7 @@ impl Reading {
             &Read::Writes { ref path, most, with_base } => {
                 vec![self.owner(path, Query::Writes { path: path.clone(), most, with_base })]
             }
+            Read::Unforwarded => self.everyone(Query::Unforwarded).collect(),
             &Read::Whereabouts { ref path, born } => {
                 vec![self.owner(path, Query::Whereabouts { path: path.clone(), born })]
             }
@@ -405,6 +406,10 @@ impl Reading {
                 Some(Found::Whereabouts(it)) => Value::Whereabouts(it),
                 _ => Value::Nothing,
             },
+            Read::Unforwarded => {
+                let files = |found| if let Some(Found::Unforwarded(it)) = found { it } else { Vec::new() };
+                Value::Unforwarded(found.flat_map(files).collect())
+            }
             Read::Containers { .. } => {
                 let names = |found| if let Some(Found::Containers(it)) = found { it } else { Vec::new() };
                 Value::Containers(found.flat_map(names).collect())

@@ -127,7 +127,7 @@ impl Clearings {
     }
 }
 
-fn may_write(cx: &Context) -> bool {
+pub fn may_write(cx: &Context) -> bool {
     cx.is_caught_up() && !cx.is_draining() && !cx.is_closed() && cx.disk().space().free > 0
 }
 

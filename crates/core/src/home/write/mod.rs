@@ -3,6 +3,7 @@
 mod borrowing;
 mod clearings;
 mod delete_budget;
+mod forwarding;
 mod puts;
 mod share;
 mod uploads;

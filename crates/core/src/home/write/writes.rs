@@ -14,6 +14,7 @@ use plait_protocol::{Error, Now, ms};
 
 use super::borrowing;
 use super::clearings::{self, Clearings};
+use super::forwarding::Forwarding;
 use super::share::{self, Share};
 use super::uploads::Uploads;
 use super::writer::{Judged, Writer};
@@ -54,6 +55,7 @@ pub struct Writes {
     modest_rate: f64,
     uploads: Uploads,
     clearings: Clearings,
+    forwarding: Option<Forwarding>,
     pub unpublished: Names,
 }
 
@@ -78,6 +80,7 @@ impl Writes {
             modest_rate: 0.0,
             uploads: Uploads::default(),
             clearings: Clearings::default(),
+            forwarding: cx.forwards_late_writes().then(Forwarding::default),
             unpublished: Names::new(cx),
         }
     }
@@ -262,6 +265,13 @@ impl Writes {
         let (clock, is_guess) = (voter.clock(cx), !voter.is_in_touch(cx, RECENT));
         let time = cx.is_caught_up().then_some(cx.cuts().known.time);
         self.clearings.advance(cx, &mut self.authors[0]);
+        for (container, op) in self.forwarding.as_mut().map_or_else(Vec::new, |it| it.advance(cx, voter)) {
+            let (author, borrowers) = (&mut self.authors[0], &mut self.borrowers[0]);
+            let mut log = Forwarding::log(cx, author.new_log(), container);
+            if let Err(Refusal { error, .. }) = append(cx, |_| false, author, borrowers, &mut log, op) {
+                tracing::debug!(%error, "some late writes stay in their late file for now");
+            }
+        }
         for which in 0..self.authors.len() {
             let Some(primary) = primaries.get_mut(self.authors[which].lane) else { continue };
             self.borrowers[which].sealed(primary.sealed());
