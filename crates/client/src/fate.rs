@@ -9,18 +9,8 @@ use crate::port::{Machine, unexpected};
 use crate::{Result, Session};
 
 impl Session {
-    /// Whether a rename took this write along with the file that began at `born`.
-    pub async fn was_carried(&self, path: &Path, born: OrderKey, write: OrderKey) -> Result<bool> {
-        Ok(self.fate(path, born, Some(write)).await? == Fate::Carried)
-    }
-
-    /// Whether a rename took that file without the write.
-    pub async fn was_left(&self, path: &Path, born: OrderKey, write: OrderKey) -> Result<bool> {
-        Ok(self.fate(path, born, Some(write)).await? == Fate::Renamed)
-    }
-
     /// Whether any of these writes is void, whatever has become of the file since.
-    pub async fn is_any_void(&self, path: &Path, fills: Fills) -> Result<bool> {
+    pub(crate) async fn is_any_void(&self, path: &Path, fills: Fills) -> Result<bool> {
         let read = Read::AnyVoid { path: path.clone(), fills };
         match self.call(Call::Read { at: At::Latest, read }).await?.value {
             Value::AnyVoid(is_void) => Ok(is_void),

@@ -6,26 +6,25 @@
 //! Whoever changes a linked file or its list by what it has read, first claims its own name and then the file's *links*.
 //! That claim goes by the file's identity, so all names have the same. Its holder waits for no other.
 
-mod departures;
+mod catch_up;
 mod recount;
 mod removals;
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use plait_model::change::Amendment;
-use plait_model::query::{File, Stat};
+use plait_model::query::Stat;
 use plait_model::ties::Relisting;
-use plait_model::{Change, OrderKey, Path, Piece, limits};
+use plait_model::{Change, OrderKey, Path};
 use plait_protocol::Error;
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::Edit;
 use plait_protocol::wire::locks::Span;
 
 pub use self::recount::ManyNames;
+pub use self::removals::{Handover, Leaving};
 use crate::locks::Wants;
-use crate::port::unexpected;
 use crate::{Claim, Pending, Reader, Result, Session};
 
 /// The claims of links are those of names in this directory.
@@ -43,23 +42,6 @@ pub fn are_all_names(names: &[Stat], removed: u32) -> bool {
     names
         .iter()
         .all(|Stat { ties, .. }| ties.unlisted == 0 || ties.names().len() + (ties.unlisted as usize) < known)
-}
-
-/// Whether these names of one file have had the same writes, and know of each other.
-pub fn are_level(names: &[Stat]) -> bool {
-    names.iter().all(|name| name.history() == names[0].history()) && introductions(names).is_empty()
-}
-
-/// Tells names of each other that were made at the same moment, so that they need no third to find each other.
-fn introductions(names: &[Stat]) -> Vec<Edit> {
-    let introduce = |name: &Stat| {
-        let mut relisting = Relisting::default();
-        let is_unknown = |other: &&Stat| other.path != name.path && !name.ties.names().contains(&other.path);
-        names.iter().filter(is_unknown).for_each(|other| relisting.new.add_name(other.path.clone()));
-        (!relisting.new.names().is_empty()).then(|| edit_of(name, relisting.to_change()))
-    };
-    let all_fit = names.iter().all(|name| name.ties.unlisted == 0);
-    names.iter().filter(|_| all_fit).filter_map(introduce).collect()
 }
 
 /// For only the file that has the name now.
@@ -108,24 +90,6 @@ impl Reader {
                 file.path
             ))),
         }
-    }
-
-    async fn have_same_bytes(&self, one: &Stat, other: &Stat) -> Result<bool> {
-        if one.size != other.size {
-            return Ok(false);
-        }
-        for offset in (0..one.size).step_by(limits::REPLY) {
-            let read = |stat: &'_ Stat| self.read(stat.path.clone(), offset, Some(limits::REPLY as u64));
-            let (one, other) = futures::try_join!(read(one), read(other))?;
-            if one.data != other.data {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    async fn layout_of(&self, name: &Stat) -> Result<File> {
-        self.whole_layout(self.layout(name.path.clone()).await?.ok_or_else(unexpected)?).await
     }
 }
 
@@ -216,79 +180,4 @@ impl Session {
         }
         Ok(paths)
     }
-
-    /// Gives all `names` of a hard link the bytes of the one that has had the most writes in the fixed `view`. One that
-    /// would lose bytes of its own becomes a separate file instead, and leaves `names`. Gives the paths that it has changed.
-    /// The caller has [claimed the links](Self::claim_links) before it took the view.
-    pub async fn level(&self, view: &Reader, names: &mut Vec<Stat>) -> Result<Vec<Path>> {
-        let rank = |name: &&Stat| (name.history().writes, Reverse(name.lineage.born));
-        let Some(fullest) = names.iter().max_by_key(rank).cloned() else { return Ok(Vec::new()) };
-        if names.iter().all(|name| name.history() == fullest.history()) {
-            return self.relist(introductions(names)).await;
-        }
-        let (source, mut changed) = (view.layout_of(&fullest).await?, Vec::new());
-        for name in names.iter_mut().filter(|name| name.history() != fullest.history()) {
-            let (target, mut relisting, mut drafts) =
-                (view.layout_of(name).await?, Relisting::default(), Vec::new());
-            let loses_nothing = match name.history().since == fullest.history().since {
-                true => is_behind(&target, &source),
-                false => view.have_same_bytes(name, &fullest).await?,
-            };
-            if loses_nothing {
-                (relisting.new.history, drafts) = (Some(fullest.history()), overwrite(&target, &source));
-            } else {
-                name.ties.branch = fullest.history().digest.wrapping_add(name.ties.branch);
-                relisting.new.branch = name.ties.branch;
-                tracing::warn!(
-                    "{:?} and {:?} were changed apart, and are two files now",
-                    name.path,
-                    fullest.path
-                );
-            }
-            drafts.push(Draft { edits: vec![edit_of(name, relisting.to_change())], ..Draft::default() });
-            self.copy_pieces(view, &fullest.path, drafts).await?;
-            changed.push(name.path.clone());
-        }
-        let branch = names[0].ties.branch;
-        names.retain(|name| name.ties.branch == branch);
-        Ok(changed)
-    }
-
-    /// Makes one change of these parts, whose pieces `source` has in the fixed `view`.
-    async fn copy_pieces(&self, view: &Reader, source: &Path, mut drafts: Vec<Draft>) -> Result<()> {
-        for (part, draft) in drafts.iter_mut().enumerate() {
-            let too_long = |_| Error::Invalid(format!("{source:?} has too many pieces to link"));
-            (draft.part, draft.lease) = (part.try_into().map_err(too_long)?, view.lease.clone());
-        }
-        self.queue_whole(drafts, self.1.timeout).await?.await
-    }
-}
-
-/// Whether `target` has nothing that `source` has not had too. Whoever writes to a name knows of the older ones.
-fn is_behind(target: &File, source: &File) -> bool {
-    let blocks = |file: &File| file.pieces.iter().filter_map(Piece::block).collect::<BTreeSet<_>>();
-    target.stat.history().writes < source.stat.history().writes
-        && (source.stat.lineage.born < target.stat.lineage.born
-            || target.stat.lineage.writes == 1
-            || blocks(target).is_subset(&blocks(source)))
-}
-
-/// The parts of a change that gives `target` the bytes and the mtime of `source`, and stores no data.
-fn overwrite(target: &File, source: &File) -> Vec<Draft> {
-    let draft =
-        |change, vouchers| Draft { edits: vec![edit_of(&target.stat, change)], vouchers, ..Draft::default() };
-    let blocks = |pieces: &[Piece]| pieces.iter().filter_map(Piece::block).count();
-    let (same, rest) =
-        source.pieces.split_at(source.pieces.iter().zip(&target.pieces).take_while(|(a, b)| a == b).count());
-    let (mut offset, mut vouchers) =
-        (Piece::total_size(same), source.vouchers.iter().copied().skip(blocks(same)));
-    let mut drafts = Vec::new();
-    for pieces in rest.chunks(limits::PIECES) {
-        let vouchers = vouchers.by_ref().take(blocks(pieces)).collect();
-        drafts.push(draft(Change::WriteAt { offset, pieces: pieces.into() }, vouchers));
-        offset += Piece::total_size(pieces);
-    }
-    let mtime = Change::SetAttrs { mode: None, mtime: Some(source.stat.mtime), meta: Default::default() };
-    drafts.extend([Change::Truncate { size: offset }, mtime].map(|change| draft(change, Vec::new())));
-    drafts
 }

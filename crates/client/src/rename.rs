@@ -5,7 +5,7 @@ mod concatenation;
 mod links;
 mod moving_out;
 mod own_put;
-mod parts;
+pub(crate) mod parts;
 mod removal;
 mod replica;
 mod writers;
@@ -295,7 +295,7 @@ async fn plan(
 
 impl Reader {
     /// Takes away what this fixed view shows. That can uncover writes which it lacks, so its lease must keep those.
-    fn removal(&self, path: &Path, change: Change) -> Draft {
+    pub(crate) fn removal(&self, path: &Path, change: Change) -> Draft {
         Draft {
             edits: vec![Edit { path: path.clone(), change }],
             lease: self.lease.clone(),

@@ -125,7 +125,7 @@ impl Target {
         Self { path: path.clone(), born, linked_names: Vec::new() }
     }
 
-    pub fn names(&self) -> impl Iterator<Item = (&Path, Option<OrderKey>)> {
+    pub fn names(&self) -> impl Iterator<Item = (&Path, Option<OrderKey>)> + Clone {
         [(&self.path, self.born)]
             .into_iter()
             .chain(self.linked_names.iter().map(|(path, born)| (path, Some(*born))))

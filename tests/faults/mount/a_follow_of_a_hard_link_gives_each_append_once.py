@@ -1,4 +1,3 @@
-# xfail sometimes
 """A follow of a hard link gives each line once while programs only append to the file.
 
 One of the two appenders opened the file before it was linked. In the control both opened it afterwards.

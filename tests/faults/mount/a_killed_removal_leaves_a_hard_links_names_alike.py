@@ -1,4 +1,3 @@
-# xfail sometimes
 """The names of a hard link have the same bytes after a mount has died while it removed one, if that is still there.
 
 The other lacked an append whose writer had not closed the file yet. In the control that writer has synced it.

@@ -1,4 +1,3 @@
-# xfail sometimes
 """A write whose `close` succeeded is at its offset in a hard link, after another mount has removed the name that it was made to.
 
 The other name lacked it, and had a later append. In the control the writer has synced the file before that append.

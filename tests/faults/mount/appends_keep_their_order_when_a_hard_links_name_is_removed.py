@@ -1,4 +1,3 @@
-# xfail sometimes
 """One program's appends to a hard link stay in their order while another mount of the site removes its other name.
 
 A program that opened the file before it was linked appends too. In the control it opens the file after the link.

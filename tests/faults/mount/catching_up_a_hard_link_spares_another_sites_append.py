@@ -1,4 +1,4 @@
-# also: rename; xfail
+# also: rename
 """A closed append to one name of a hard link stays there when another site removes or renames the other name.
 
 The name had missed an earlier append, since two sites linked and appended at once. In the control it had missed none.

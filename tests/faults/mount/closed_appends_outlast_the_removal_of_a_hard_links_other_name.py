@@ -1,5 +1,4 @@
-# xfail sometimes
-# also: replace; xfail sometimes
+# also: replace
 """Appends whose `close` succeeded stay in a hard link while another mount of the site removes or replaces its other name.
 
 A program that opened the file before it was linked has written to it, and not closed it yet. In the control it has not written.

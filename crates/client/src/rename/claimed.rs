@@ -5,11 +5,8 @@
 
 mod rivals;
 
-use std::collections::BTreeMap;
-
 use futures::future::try_join_all;
 use plait_model::query::Stat;
-use plait_model::ties::History;
 use plait_model::{OrderKey, Path};
 use plait_protocol::wire::locks::{LEASE, Span};
 use plait_protocol::{Error, Now};
@@ -22,9 +19,6 @@ use crate::locks::Wants;
 use crate::port::unexpected;
 use crate::read_leases::Recalled;
 use crate::{Claim, Result, Session};
-
-/// How often a rename starts over because a linked file has just been written. After that its writer is told.
-const RESTARTS: usize = 3;
 
 #[derive(Clone, Copy, Default)]
 pub struct RenameRules {
@@ -69,7 +63,6 @@ pub struct Rename {
     claim: Option<Claim>,
     /// That of the [links](Session::claim_links) that it moves. Two names that moved at once would each tell the other's old path.
     links: Option<Claim>,
-    caught_up: Vec<Path>,
     sent: Vec<Sent>,
     /// The old paths of all that its last attempt has moved.
     sources: Vec<Path>,
@@ -96,7 +89,6 @@ impl Rename {
             rules,
             claim: None,
             links: None,
-            caught_up: Vec::new(),
             sent: Vec::new(),
             sources: Vec::new(),
             claimed: session.port().now(),
@@ -109,11 +101,6 @@ impl Rename {
     /// What it holds at present.
     pub fn held(&self) -> Option<&Claim> {
         self.claim.as_ref()
-    }
-
-    /// The names of the hard links that it has had to give the same bytes.
-    pub fn caught_up(&self) -> &[Path] {
-        &self.caught_up
     }
 
     /// See [`Claim::is_news`].
@@ -204,59 +191,31 @@ impl Rename {
         mut each: impl FnMut(&Stat) -> Result<()>,
     ) -> Result<Option<Renamed>> {
         let mut linked = None;
-        let renamed = self.attempt(kind, &mut each, |_| false, &mut linked).await;
+        self.links = None;
+        let renamed = self.attempt(kind, &mut each, &mut linked).await;
         self.links = match linked.take() {
             None => return renamed,
             Some(_) if self.rules.is_dir => Some(self.session.claim_all_links().await?),
             Some(file) => self.session.claim_links(&file).await?,
         };
-        let mut restarts = 0;
-        let renamed = loop {
-            let handed = match Box::pin(self.hand_to_other_names()).await {
-                Ok(handed) => handed,
-                Err(error) => break self.conclude(Err(error)).await,
-            };
-            let may_move =
-                |file: &Stat| restarts == RESTARTS || handed.get(&file.path) == Some(&file.history());
-            let renamed = self.attempt(kind, &mut each, may_move, &mut linked).await;
-            if linked.take().is_none() {
-                break renamed;
-            }
-            restarts += 1;
-        };
+        let renamed = self.attempt(kind, &mut each, &mut linked).await;
         if let Some(links) = self.links.take().filter(|_| !matches!(renamed, Err(Error::Unavailable(_)))) {
             _ = links.release().await;
         }
         renamed
     }
 
-    /// Gives the history that the other names of each linked file have had from it.
-    async fn hand_to_other_names(&mut self) -> Result<BTreeMap<Path, History>> {
-        let (latest, mut files) = (self.session.latest(), Vec::new());
-        if self.rules.is_dir {
-            let mut listing = latest.list(&self.from, true)?;
-            while let Some(file) = listing.next().await? {
-                files.extend((!file.ties.names().is_empty()).then_some(file));
-            }
-        } else {
-            files.extend(latest.stat_many([&self.from]).await?.pop().flatten());
-        }
-        self.session.hand_to_other_names(&files, &mut self.caught_up).await?;
-        Ok(files.iter().map(|file| (file.path.clone(), file.history())).collect())
-    }
-
-    /// It writes nothing if it finds a `linked` file that `may_move` refuses.
+    /// It writes nothing if it finds a `linked` file, and has no claim of links yet.
     async fn attempt(
         &mut self,
         kind: Relocation,
         mut each: impl FnMut(&Stat) -> Result<()>,
-        may_move: impl Fn(&Stat) -> bool,
         linked: &mut Option<Stat>,
     ) -> Result<Option<Renamed>> {
         let (ahead, session, mut first, mut sources) = (self.ahead.take(), &self.session, None, Vec::new());
         let check = || async { if kind == Relocation::Rename { self.check_ends().await } else { Ok(()) } };
         let note = |stat: &Stat| {
-            if !stat.ties.names().is_empty() && !may_move(stat) {
+            if !stat.ties.names().is_empty() && self.links.is_none() {
                 *linked = Some(stat.clone());
                 return Err(unexpected());
             }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::access::{Bearer, Counts, Quota, Usage};
+use plait_model::change::Amendment;
 use plait_model::disk::Job;
 use plait_model::ties::Ties;
 use plait_model::{Change, Container, NodeId, Piece, Position, limits};
@@ -41,7 +42,7 @@ struct Charge {
 }
 
 fn is_link(change: &Change) -> bool {
-    matches!(change, Change::Put { attrs, .. } | Change::PutInParts { attrs, .. }
+    matches!(change, Change::Put { attrs, .. } | Change::PutInParts { attrs, .. } | Change::PutAndResend { attrs, .. }
         if Ties::of(&attrs.meta).is_some_and(|ties| !ties.names().is_empty()))
 }
 
@@ -57,7 +58,10 @@ fn charge_of(op: &Op) -> Charge {
     let mut charge = Charge { usage: Usage { bytes: carried as u64, files: 0 }, may_create: false };
     // A rename only moves what it names. A copy's put has the whole size of its later parts.
     let moves = op.edits.iter().any(|edit| edit.change.moved().is_some());
-    if op.payload.is_none() && (moves || op.part > 0 || op.only_keeps_dir()) {
+    // A resend gives a name of a hard link what another has.
+    let resends =
+        matches!(edits, [Edit { change: Change::ToFile { amendment: Amendment::Resend(_), .. }, .. }]);
+    if op.payload.is_none() && (moves || resends || op.part > 0 || op.only_keeps_dir()) {
         return charge;
     }
     for change in edits.iter().map(|edit| &edit.change) {

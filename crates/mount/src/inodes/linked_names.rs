@@ -1,9 +1,37 @@
 //! Takes in what one view shows of all the names of a hard link.
 
-use plait_client::{Path, Stat};
+use std::sync::Arc;
 
-use super::Inodes;
+use plait_client::{Path, Stat};
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
+
 use super::table::{is_still_linked, is_taken_over, update};
+use super::{Inode, Inodes};
+
+impl Inode {
+    /// Whether each of its names, as they are `now`, may lack a write that another has. Until then its first had all.
+    pub fn may_have_forked(&self, now: &[Stat]) -> bool {
+        let has_changed =
+            |now: &&Stat| self.names().any(|old| old.path == now.path && old.history() != now.history());
+        let changed: Vec<_> = now.iter().filter(has_changed).collect();
+        let had_all = |name: &&Stat| {
+            self.names().any(|old| old.path == name.path && old.history() == self.stat.history())
+        };
+        changed.iter().any(|name| name.history() != changed[0].history())
+            || !(changed.is_empty() || changed.iter().any(had_all))
+    }
+
+    /// Holds its writes up until the result is dropped, if it lists a name that it did not list the last time.
+    pub fn pause_for_new_names(&mut self) -> Option<OwnedRwLockWriteGuard<()>> {
+        let is_new = |name: &Path| !self.listed.contains(name) && self.names().all(|own| own.path != *name);
+        if self.open.writers() == 0 || !self.stat.ties.names().iter().any(is_new) {
+            return None;
+        }
+        let pause = Arc::new(RwLock::new(()));
+        (self.listed, self.pause) = (self.stat.ties.names().to_vec(), Arc::downgrade(&pause));
+        pause.try_write_owned().ok()
+    }
+}
 
 impl Inodes {
     /// `found` has what is at each of the inode's names. It is read by one that has the most changes.

@@ -1,7 +1,7 @@
 //! The inodes that the kernel knows. Each stands for a path until its file is removed or replaced.
 //!
 //! The site has no hard links. One is a copy there, and a further name of the inode here, which gets every change that is
-//! made through the mount. It becomes a file of its own when a write by path changes it and not the others.
+//! made through the mount. It is a file of its own once it is replaced.
 
 mod directory;
 mod linked_names;
@@ -10,12 +10,13 @@ mod table;
 mod unconfirmed;
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Instant, SystemTime};
 
 use fuser::Errno;
-use plait_client::{Kind, Path, Stat};
+use plait_client::{FileName, Kind, Path, Stat};
 use plait_model::{OrderKey, SessionId, Time, incarnation, origin};
+use tokio::sync::RwLock;
 
 pub use self::directory::Anchor;
 use self::directory::Directory;
@@ -36,8 +37,18 @@ pub enum Link {
     Named,
     /// This mount removed or replaced its file's last name.
     Unlinked(Scratch),
-    /// It has lost its names otherwise. It may live on under another name, so writes to it must fail, not vanish.
+    /// It has lost its names otherwise. It may live on under another name, so writes to it must follow or fail, not vanish.
     Stale,
+}
+
+/// What its writers have found out about a [stale](Link::Stale) inode.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Trace {
+    Unknown,
+    /// It is at the path of its `stat`, but programs have that open as another inode.
+    Shared,
+    /// It was deleted or replaced.
+    Ended,
 }
 
 /// Its names change only through [`Inodes`]. Each other part changes only through its own methods.
@@ -48,10 +59,10 @@ pub struct Inode {
     pub linked_names: Vec<Stat>,
     /// The kernel may have found it under another name than the one that is left.
     pub has_had_linked_names: bool,
-    /// It has got linked names in the middle of its writes, and its first name may be the only one that has them all.
-    pub is_uneven: bool,
-    /// This mount has renamed it while it was linked and open for writing, and has not looked for its names since.
-    pub may_lack_older_names: bool,
+    /// The names that its file listed when its writes were last held up.
+    listed: Vec<Path>,
+    /// Its writes wait for this.
+    pub pause: Weak<RwLock<()>>,
     /// The site had other names of its file, when this mount was last about to remove one.
     pub lives_on: bool,
     /// Each request that is removing one of its names has a clone.
@@ -64,14 +75,10 @@ pub struct Inode {
     pub linked_at: Option<Time>,
     /// How many of its names this mount has removed since there were too many to list.
     pub unlinked: u32,
-    /// The names that someone else has taken from it while it had unconfirmed writes, if it has had linked names. Each is with
-    /// where it began. A renamed one lives on, and gets no more of its writes.
-    pub taken: Vec<(Path, OrderKey)>,
-    /// The names that it lost all at once, until they are caught up with each other.
-    pub parted: Vec<Stat>,
     /// The name that a linked name has stood in for, until the file changes. Its version may be of that name.
     former: Option<Stat>,
     pub link: Link,
+    pub trace: Trace,
     /// This mount has created it, and others' listings do not wait for that yet.
     pub is_new: bool,
     /// Where it got its number.
@@ -89,18 +96,17 @@ impl Inode {
             stat,
             linked_names: Vec::new(),
             has_had_linked_names: false,
-            is_uneven: false,
-            may_lack_older_names: false,
+            listed: Vec::new(),
+            pause: Weak::new(),
             lives_on: false,
             removals: Arc::default(),
             counted_down_by: None,
             replaced: None,
             linked_at: None,
             unlinked: 0,
-            taken: Vec::new(),
-            parted: Vec::new(),
             former: None,
             link: Link::Named,
+            trace: Trace::Unknown,
             is_new: false,
             slot,
             lookups: 0,
@@ -188,6 +194,33 @@ impl Inode {
 
     pub fn is_named(&self) -> bool {
         matches!(self.link, Link::Named)
+    }
+
+    /// Whether it has lost its names, and its file may yet have others.
+    pub fn may_live_on(&self) -> bool {
+        matches!(self.link, Link::Stale)
+            && self.trace != Trace::Ended
+            && self.stat.kind == Kind::File
+            && self.writes.refused().is_none()
+    }
+
+    /// Whether a program may write to it, and the mount has yet to find out where it has gone.
+    pub fn is_astray(&self) -> bool {
+        self.may_live_on() && self.trace == Trace::Unknown && self.open.writers() > 0
+    }
+
+    /// Whether its changes go to the site. One that misses a rename is forwarded.
+    pub fn takes_writes(&self) -> bool {
+        self.is_named() || (self.may_live_on() && self.open.writers() > 0)
+    }
+
+    /// Its names, as far as the session has stamped what they name.
+    pub fn file_names(&self) -> Vec<FileName> {
+        let name = |Stat { path, lineage, .. }: &Stat| {
+            let born = [lineage.opening(), lineage.born].into_iter().find(|&born| born != UNSTAMPED)?;
+            Some((path.clone(), born?))
+        };
+        self.names().filter_map(name).collect()
     }
 
     /// The version to read, unless one must be taken. None can be once the file has lost its name.

@@ -66,7 +66,7 @@ impl Open {
         self.writers -= u32::from(writes);
     }
 
-    pub(super) fn note_takeover(&mut self) {
+    pub fn note_takeover(&mut self) {
         self.takeovers += 1;
     }
 }

@@ -12,7 +12,7 @@ use plait_model::query::Lineage;
 use plait_model::{OrderKey, SessionId};
 use rustc_hash::FxHashMap;
 
-use super::{Anchor, Inode, Link, ROOT};
+use super::{Anchor, Inode, Link, ROOT, Trace};
 use crate::cache::{parent_of, split};
 use crate::errors::Result;
 use crate::numbers::{Numbers, Slot};
@@ -235,7 +235,6 @@ impl Inodes {
             }
             // The names are now two files, and nothing tells by which a writer has opened it.
             Some(_) if is_linked && is_same && is_being_written => return self.detach_all(ino),
-            _ if is_first && is_being_written && inode.is_uneven => return self.detach_all(ino),
             Some(now)
                 if is_first
                     && inode.can_be(now, self.own)
@@ -254,12 +253,7 @@ impl Inodes {
             }
             // It may come back, with programs still inside. The volume tells it from a successor.
             None if inode.stat.is_dir() => {}
-            _ => {
-                let has_unconfirmed = is_being_written && inode.writes.written() > inode.writes.handed_over();
-                let born = born.filter(|_| has_unconfirmed && inode.has_had_linked_names);
-                inode.taken.extend(born.map(|born| (path.clone(), born)));
-                return self.detach(path, |_| Link::Stale);
-            }
+            _ => return self.detach(path, |_| Link::Stale),
         }
         inode.dir.was_missing = now.is_none();
         inode.former.take_if(|_| is_changed);
@@ -292,12 +286,29 @@ impl Inodes {
     }
 
     /// Makes each of the inode's names a file of its own.
-    pub fn detach_all(&mut self, ino: u64) {
+    fn detach_all(&mut self, ino: u64) {
         let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) else { return };
-        inode.parted = inode.names().cloned().collect();
+        inode.trace = Trace::Ended;
         let names: Vec<_> =
             inode.linked_names.iter().chain([&inode.stat]).map(|it| it.path.clone()).collect();
         names.iter().for_each(|name| self.detach(name, |_| Link::Stale));
+    }
+
+    /// Gives a stale inode the name that its file has `now`.
+    pub fn follow(&mut self, ino: u64, now: &Stat) {
+        let occupant = self.at(&now.path).and_then(|other| self.by_number.get(&other));
+        let is_shared = occupant.is_some_and(|other| other.open.is_used_by_a_program());
+        if !is_shared {
+            self.detach(&now.path, |_| Link::Stale);
+        }
+        let Some(inode) = self.by_number.get_mut(&ino) else { return };
+        (inode.stat, inode.former, inode.open.version, inode.lives_on) = (now.clone(), None, None, false);
+        if is_shared {
+            inode.trace = Trace::Shared;
+        } else {
+            (inode.link, inode.trace) = (Link::Named, Trace::Unknown);
+            self.by_path.insert(now.path.clone(), ino);
+        }
     }
 
     pub fn unlink(&mut self, path: &Path) {
@@ -339,8 +350,6 @@ impl Inodes {
             let Some(inode) = self.by_number.get_mut(&ino) else { continue };
             if inode.linked_names.is_empty() && inode.stat.ties.names().is_empty() {
                 inode.writes.note_carried();
-            } else {
-                inode.may_lack_older_names = inode.open.writers() > 0;
             }
             let tenant = inode.dir.anchor.take().and_then(|anchor| Some((target(&anchor.tenant?.0)?, key)));
             inode.dir.anchor = inode.stat.is_dir().then_some(Anchor {

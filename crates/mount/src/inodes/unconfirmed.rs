@@ -3,9 +3,7 @@
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
-use plait_client::Path;
-use plait_model::OrderKey;
-use plait_model::late::Fills;
+use plait_client::OpenFile;
 
 use crate::backlog::{Edit, Seq};
 
@@ -33,15 +31,10 @@ pub struct Unconfirmed {
     is_amended: bool,
     /// When a write may next ask the site whether someone has. `None` while one does.
     check_at: Option<Instant>,
-    /// For its last write that the session has stamped: the path, where the file there began, and the key. It is the
-    /// same under all its names.
-    last_write: Option<(Path, OrderKey, OrderKey)>,
-    /// Those of them that gave it bytes, for each path that it had.
-    fills: Vec<(Path, Fills)>,
+    /// Those that the session has stamped.
+    pub file: OpenFile,
     /// It was offered bytes after someone else had ended it.
     is_filled_late: bool,
-    /// Whether all its writes at an offset, if it has had any, were those of a lock file's holder.
-    is_shared: Option<bool>,
 }
 
 impl Default for Unconfirmed {
@@ -57,10 +50,8 @@ impl Default for Unconfirmed {
             begun: 0,
             is_amended: false,
             check_at: Some(Instant::now() + CHECK_EVERY),
-            last_write: None,
-            fills: Vec::new(),
+            file: OpenFile::default(),
             is_filled_late: false,
-            is_shared: None,
         }
     }
 }
@@ -98,14 +89,6 @@ impl Unconfirmed {
         self.is_amended
     }
 
-    pub fn is_filled_late(&self) -> bool {
-        self.is_filled_late
-    }
-
-    pub fn last_write(&self) -> Option<(Path, OrderKey, OrderKey)> {
-        self.last_write.clone()
-    }
-
     /// Whether all the bytes that it was given have been handed over.
     pub fn is_handed_over(&self) -> bool {
         self.filled <= self.handed_over && !self.is_filled_late
@@ -113,8 +96,8 @@ impl Unconfirmed {
 
     /// Forgets what became of its earlier writers' operations.
     pub fn start_afresh(&mut self) {
-        (self.refused, self.is_amended) = (None, false);
-        (self.fills, self.is_filled_late, self.is_shared) = Default::default();
+        (self.refused, self.is_amended, self.is_filled_late) = (None, false, false);
+        self.file.start_afresh();
     }
 
     pub fn note_queued(&mut self, seq: Seq, begins: bool, fills: bool) {
@@ -130,15 +113,6 @@ impl Unconfirmed {
         self.filled = seq;
     }
 
-    pub fn note_stamped(&mut self, path: &Path, born: OrderKey, key: OrderKey) {
-        self.last_write = Some((path.clone(), born, key));
-    }
-
-    /// Follows a write at an offset. `shares` if its writer holds a lock file.
-    pub fn note_placing(&mut self, shares: bool) {
-        *self.is_shared.get_or_insert(true) &= shares;
-    }
-
     /// Follows an edit that was offered after someone else had ended the file.
     pub(super) fn note_late(&mut self, edit: &Edit) {
         self.is_filled_late |= edit.fills();
@@ -147,6 +121,14 @@ impl Unconfirmed {
     /// A rename's own record has all that was written.
     pub(super) fn note_carried(&mut self) {
         self.is_amended = false;
+        self.note_shared(self.written);
+    }
+
+    /// All names have the writes up to `written`.
+    pub fn note_shared(&mut self, written: Seq) {
+        if written >= self.written {
+            self.file.note_confirmed(self.file.last_write());
+        }
     }
 
     /// True if it is the first refusal.
@@ -175,6 +157,7 @@ impl Unconfirmed {
 
     pub fn hand_over(&mut self, written: Seq) {
         self.handed_over = written.max(self.handed_over);
+        self.note_shared(written);
     }
 
     /// True if it is time to ask the site about the file. The caller then does, and calls [`Self::end_check`].
@@ -184,22 +167,5 @@ impl Unconfirmed {
 
     pub fn end_check(&mut self) {
         self.check_at = Some(Instant::now() + CHECK_EVERY);
-    }
-
-    pub fn note_fill(&mut self, path: &Path, born: OrderKey, has_offset: bool, key: OrderKey) {
-        let new = Fills { first: key, last: key, born, has_offset, is_shared: false };
-        match self.fills.last_mut() {
-            Some((same, fills)) if same == path => *fills = Fills { first: fills.first, ..new },
-            _ => self.fills.push((path.clone(), new)),
-        }
-    }
-
-    /// Its fills after the write with the key `since`, or all.
-    pub fn fills_after(&self, since: Option<OrderKey>) -> Vec<(Path, Fills)> {
-        let first = since.map(|key| OrderKey { time: key.time + 1, ..key }).unwrap_or_default();
-        let is_shared = self.is_shared == Some(true);
-        (self.fills.iter().filter(|(_, fills)| first <= fills.last))
-            .map(|(path, fills)| (path.clone(), Fills { first: first.max(fills.first), is_shared, ..*fills }))
-            .collect()
     }
 }

@@ -8,7 +8,7 @@ use plait_client::{Hold, Kind, Stat};
 use plait_model::byte_mask::ByteMask;
 use plait_model::{OrderKey, limits};
 
-use super::names::ChangeClaim;
+use super::names::{ChangeClaim, Pin};
 use super::writes::Intent;
 use super::{Node, OpenFile, Volume};
 use crate::backlog::Edit;
@@ -59,6 +59,10 @@ impl Changes {
 impl Volume {
     /// The caller has the file open, has found it in the same system call, or by a name that the kernel has kept.
     pub async fn getattr(&self, ino: u64) -> Result<Node> {
+        self.following(ino, || self.saved_node(ino)).await
+    }
+
+    async fn saved_node(&self, ino: u64) -> Result<Node> {
         let _pin = self.pin(ino).await;
         self.catch_up_if_kept(ino).await?;
         // Until then a written file's mtime is not known.
@@ -128,18 +132,31 @@ impl Volume {
     }
 
     pub async fn setattr(self: &Arc<Self>, ino: u64, changes: Changes) -> Result<Node> {
-        let _pin = self.pin(ino).await;
-        let claim = match changes.is_write {
-            true => ChangeClaim::default(),
-            false => self.claim_to_change(ino, Hold::Shared, false).await?,
-        };
-        let node = self.node(ino).await?;
+        let (_pin, claim, node) =
+            self.prepare_change(ino, (!changes.is_write).then_some(Hold::Shared)).await?;
         if changes.size.is_some() && !changes.is_write {
             // An open file has shown its rights.
             self.permit(&node.stat, AccessFlags::W_OK)?;
         }
         let stat = self.change(&node, changes, claim).await?;
         Ok(Node { stat, ..node })
+    }
+
+    /// Pins the inode and looks at it. A change by path needs a `hold` on its name.
+    pub(super) async fn prepare_change(
+        self: &Arc<Self>,
+        ino: u64,
+        hold: Option<Hold>,
+    ) -> Result<(Pin, ChangeClaim, Node)> {
+        let prepare = || async {
+            let pin = self.pin(ino).await;
+            let claim = match hold {
+                Some(hold) => self.claim_to_change(ino, hold, false).await?,
+                None => ChangeClaim::default(),
+            };
+            Ok((pin, claim, self.node(ino).await?))
+        };
+        self.following(ino, prepare).await
     }
 
     /// The inode with all that other mounts have closed.
@@ -187,7 +204,7 @@ impl Volume {
             inode.open.kernel_size = next.size;
             if node.ino == ROOT {
                 inode.stat = next.clone();
-            } else if !inode.is_named() {
+            } else if !inode.takes_writes() {
                 inode.edit_nameless(edit, self.files.scratch())?;
             } else if inode.open.writers() > 0 {
                 self.queue_for(state, node.ino, edit)?;

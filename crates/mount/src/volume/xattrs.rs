@@ -69,9 +69,7 @@ impl Volume {
     ) -> Result<()> {
         let key = key_of(name).filter(|_| ino != ROOT).ok_or(Errno::ENOTSUP)?;
         ensure(key != OWNER && name != PLACE, Errno::EPERM)?;
-        let _pin = self.pin(ino).await;
-        let claim = self.claim_to_change(ino, Hold::Loose, false).await?;
-        let node = self.node(ino).await?;
+        let (_pin, claim, node) = self.prepare_change(ino, Some(Hold::Loose)).await?;
         self.permit(&node.stat, AccessFlags::W_OK)?;
         let (meta, value) = (&node.stat.meta, value.map(encode));
         if meta.contains_key(key) {

@@ -18,7 +18,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use plait_model::OrderKey;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::appends::HeldAppend;
 use self::mappings::Resizings;
@@ -50,6 +50,8 @@ pub struct Files {
     resizings: Resizings,
     /// The open files that have been written through, by address.
     writers: Mutex<FxHashMap<usize, Weak<OpenFile>>>,
+    /// The inodes that are open for writing.
+    open_writers: Mutex<FxHashSet<u64>>,
     held: HeldAppend,
     page_reads: PageReads,
     streams: Arc<Streams>,
@@ -65,6 +67,7 @@ impl Files {
             proofs: Turns::default(),
             resizings: Resizings::default(),
             writers: Mutex::default(),
+            open_writers: Mutex::default(),
             held: HeldAppend::default(),
             page_reads: PageReads::default(),
             streams: Arc::new(streams),
@@ -74,6 +77,12 @@ impl Files {
 
     pub fn scratch(&self) -> Option<&ScratchDir> {
         self.scratch.as_ref()
+    }
+}
+
+impl Volume {
+    pub(super) fn open_writers(&self) -> Vec<u64> {
+        self.files.open_writers.lock().iter().copied().collect()
     }
 }
 
@@ -147,6 +156,9 @@ impl Drop for OpenFile {
         let State { inodes, files: FileState { pages }, .. } = &mut *self.volume.state.lock();
         let Ok(inode) = inodes.get(self.ino) else { return };
         inode.open.drop_handle(self.writes);
+        if self.writes && inode.open.writers() == 0 {
+            self.volume.files.open_writers.lock().remove(&self.ino);
+        }
         if inode.open.handles() == 0 {
             pages.remove(&self.ino);
             let is_named = inode.is_named();

@@ -40,8 +40,8 @@ impl Volume {
         if inode.open.writers() == 0 && inode.writes.written() <= self.writes.progress().acknowledged {
             inode.writes.start_afresh();
         }
-        if inode.open.writers() == 0 {
-            inode.taken.clear();
+        if writes {
+            self.files.open_writers.lock().insert(ino);
         }
         inode.open.add_handle(writes);
         let (truncates, takeovers) = (flags.contains(OFlags::TRUNC), inode.open.takeovers());
@@ -55,7 +55,7 @@ impl Volume {
             emptier: truncates.then(|| inode.open.sizes.empty()).into(),
             appends: flags.contains(OFlags::APPEND),
             takeovers,
-            since: inode.writes.last_write().map(|(.., key)| key),
+            since: inode.writes.file.last_write(),
             has_placed: false.into(),
             placed: 0.into(),
             ahead: Mutex::default(),
@@ -138,6 +138,11 @@ impl Volume {
 
     /// On the kernel's last try, a file that someone else has just removed opens, and writes to it fail.
     pub async fn open(self: Arc<Self>, ino: u64, flags: OFlags, is_last_try: bool) -> Result<OpenFile> {
+        let moved =
+            self.state.lock().inodes.get(ino).map(|it| it.stat.lineage.origin.map(|_| it.stat.clone()))?;
+        if let Some(writer) = moved.filter(|_| !is_last_try).and_then(|found| self.writer_of(&found)) {
+            self.find_writer(writer).await?;
+        }
         let _pin = self.pin(ino).await;
         let (access, truncates) = (access_of(flags), flags.contains(OFlags::TRUNC));
         let path = self.path_of(ino)?.filter(|_| self.names.is_close_to_open() && !is_last_try);

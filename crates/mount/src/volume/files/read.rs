@@ -23,8 +23,11 @@ impl Volume {
 
     /// Like [`Self::version`], for a caller that does not hold the paths.
     pub(in crate::volume) async fn version_now(&self, ino: u64) -> Result<Arc<Version>> {
-        let _pin = self.pin(ino).await;
-        self.version(ino).await
+        let read = || async {
+            let _pin = self.pin(ino).await;
+            self.version(ino).await
+        };
+        self.following(ino, read).await
     }
 
     /// Calls `then` with bytes that are no older than the inode as last seen, before another program can make them go.

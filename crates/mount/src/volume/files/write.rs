@@ -8,7 +8,7 @@ use futures::future::join_all;
 use plait_model::limits;
 
 use crate::backlog::Edit;
-use crate::errors::{Result, ensure};
+use crate::errors::{Result, ensure, errno};
 use crate::inodes::Inode;
 use crate::volume::{OpenFile, State, Volume};
 
@@ -45,8 +45,12 @@ impl OpenFile {
             self.meet_rewrites().await?;
             volume.confirm(self.ino).await?;
         }
+        let pause = volume.state.lock().inodes.get(self.ino)?.pause.upgrade();
+        if let Some(pause) = pause {
+            drop(pause.read().await);
+        }
+        volume.follow_file(self.ino, Inode::is_astray).await?;
         let _pin = volume.pin(self.ino).await;
-        volume.learn_names_after_rename(self.ino).await?;
         self.save_if_replaced(&edits).await?;
         let state = &mut *volume.state.lock();
         for edit in edits {
@@ -64,7 +68,7 @@ impl OpenFile {
                 }
                 edit => inode.open.kernel_size + edit.len() as u64,
             };
-            if inode.is_named() {
+            if inode.takes_writes() {
                 volume.queue_for(state, self.ino, edit)?;
             } else {
                 inode.edit_nameless(edit, volume.files.scratch())?;
@@ -100,7 +104,7 @@ impl OpenFile {
 
     fn note_placing(&self, state: &mut State, shares: bool) -> Result<()> {
         self.has_placed.store(true, Relaxed);
-        state.inodes.get(self.ino).map(|inode| inode.writes.note_placing(shares))
+        state.inodes.get(self.ino).map(|inode| inode.writes.file.note_placing(shares))
     }
 
     /// A writer whose next write would be refused must not cut the contents that took the place of its own.
@@ -115,9 +119,13 @@ impl OpenFile {
 
     /// Makes its next change name the last rewrite that another mount has closed, so that it counts as following that.
     async fn meet_rewrites(&self) -> Result<()> {
-        let _pin = self.volume.pin(self.ino).await;
-        self.volume.catch_up_names(self.ino).await?;
-        self.volume.node_or_last(self.ino).await.map(drop)
+        let (volume, ino) = (&self.volume, self.ino);
+        let look = || async {
+            let _pin = volume.pin(ino).await;
+            volume.catch_up_names(ino).await?;
+            volume.node_or_last(ino).await.map(drop)
+        };
+        volume.following(ino, look).await
     }
 
     /// Fails if someone else has started the file over, before its writes at an offset were made or handed over.
@@ -131,9 +139,13 @@ impl OpenFile {
             .map(|it| (it.open.takeovers(), it.writes.handed_over()))?;
         let has_lost = takeovers != self.takeovers
             && self.has_placed.load(Relaxed)
-            && (self.placed.load(Relaxed) > handed_over
-                || volume.has_void_fill(self.ino, self.since).await?);
+            && (self.placed.load(Relaxed) > handed_over || self.has_void_fill().await?);
         if has_lost { self.check_not_taken(&mut volume.state.lock()) } else { Ok(()) }
+    }
+
+    async fn has_void_fill(&self) -> Result<bool> {
+        let file = self.volume.acknowledged_writes(self.ino).await?;
+        file.has_void_fill(&self.volume.session, self.since).await.map_err(errno)
     }
 
     fn check_not_taken(&self, state: &mut State) -> Result<()> {

@@ -11,7 +11,7 @@ use plait_model::OrderKey;
 
 use crate::aliases;
 use crate::errors::{Result, ensure, errno};
-use crate::inodes::Link;
+use crate::inodes::{Inode, Link};
 use crate::volume::writes::Intent;
 use crate::volume::{Node, Volume};
 
@@ -72,6 +72,7 @@ impl Volume {
 
     /// The new name shares the stored bytes.
     pub async fn link(self: Arc<Self>, ino: u64, parent: u64, name: &OsStr) -> Result<Node> {
+        self.follow_file(ino, Inode::is_astray).await?;
         let alone = self.pin_alone(&[(parent, name)], Some(ino)).await;
         self.name_of(ino).await?;
         let to = self.vacancy(parent, name).await?;
@@ -105,7 +106,9 @@ impl Volume {
             let branch = inodes.get(ino)?.stat.ties.branch;
             if stat.lineage.born == key && stat.ties.branch == branch {
                 inodes.add_linked_name(ino, stat.clone());
-                inodes.get(ino)?.linked_at = key.map(|key| key.time);
+                let inode = inodes.get(ino)?;
+                inode.linked_at = key.map(|key| key.time);
+                inode.writes.note_shared(inode.writes.written());
             } else {
                 // Someone else has made the new name another file already.
                 inodes.detach(&to, |_| Link::Stale);

@@ -2,27 +2,35 @@
 //!
 //! The mount makes them one inode, and a change is one operation on all its names. A name that has missed one, because
 //! the writer did not know of it, is caught up by the next mount that changes the file, saves it or removes a name.
-//! That takes the [claim of its links](plait_client::Session::claim_links), which a caller that has it passes as `links`.
 
 use fuser::Errno;
 use futures::future::try_join_all;
-use plait_client::{Claim, Error, Path, Stat, are_all_names, are_level};
+use plait_client::{Claim, Handover, Path, Stat, are_all_names};
 
+use super::follow::Seeker;
 use crate::backlog::Seq;
 use crate::errors::{Result, ensure, errno, warn};
 use crate::inodes::{Inodes, is_still_linked};
-use crate::volume::Volume;
+use crate::volume::{Node, Volume};
 
-/// How often the names are looked at, while others' writes pass some by. The last of those writers catches them up.
-const ATTEMPTS: usize = 4;
+/// What the remover of a name keeps until that has gone.
+#[derive(Default)]
+pub(super) struct Heirs {
+    /// It keeps others from copying the name.
+    pub links: Option<Claim>,
+    handover: Option<Handover>,
+}
 
-/// Whether a caller has the claim of the file's links.
-#[derive(Clone, Copy)]
-enum Links<'a> {
-    Unclaimed,
-    Claimed,
-    /// It keeps that until it has removed this name.
-    Leaving(&'a Path),
+impl Heirs {
+    /// Follows the removal. If it fails, a writer that knows no other name is refused.
+    pub async fn finish(self, volume: &Volume) {
+        if let Some(handover) = self.handover {
+            _ = handover.store(&volume.session).await;
+        }
+        if let Some(links) = self.links {
+            _ = links.release_acknowledged().await;
+        }
+    }
 }
 
 impl Volume {
@@ -33,8 +41,7 @@ impl Volume {
         empties: bool,
         links: Option<&Claim>,
     ) -> Result<()> {
-        let links = links.map_or(Links::Unclaimed, |_| Links::Claimed);
-        self.gather_linked_names(ino, empties, links, |names| {
+        let gathering = self.gather_linked_names(ino, empties, Seeker::Claimant(links), |names| {
             let inodes = &mut self.state.lock().inodes;
             let unlinked = &mut inodes.get(ino)?.unlinked;
             if names.iter().all(|name| name.ties.unlisted == 0) {
@@ -48,58 +55,54 @@ impl Volume {
                 names[0].path
             ));
             Err(Errno::EMLINK)
-        })
-        .await
+        });
+        gathering.await.map(drop)
     }
 
     /// Follows writes, which have missed the names that others have given the file since it was opened.
-    pub(in crate::volume) async fn reach_new_linked_names(&self, ino: u64) -> Result<()> {
-        self.gather_for_open_file(ino, Links::Unclaimed).await
+    pub(in crate::volume) async fn confirm_names(&self, ino: u64) -> Result<()> {
+        self.gather_for_open_file(ino, Seeker::Writer).await.map(drop)
     }
 
-    async fn gather_for_open_file(&self, ino: u64, links: Links<'_>) -> Result<()> {
-        let gathering = self.gather_linked_names(ino, false, links, |names| {
+    async fn gather_for_open_file(&self, ino: u64, seeker: Seeker<'_>) -> Result<Vec<Stat>> {
+        let gathering = self.gather_linked_names(ino, false, seeker, |names| {
             names.retain(|name| self.open_at(&name.path).is_none_or(|open| open == ino));
             Ok(())
         });
-        gathering.await.or_else(|errno| ensure(errno == Errno::ESTALE, errno))
+        gathering.await.or_else(|errno| ensure(errno == Errno::ESTALE, errno).map(|()| Vec::new()))
     }
 
-    /// Comes before a write. A rename has made one name the youngest, and `level` counts on its writers to know the others.
-    pub(in crate::volume) async fn learn_names_after_rename(&self, ino: u64) -> Result<()> {
-        if self.state.lock().inodes.get(ino)?.may_lack_older_names {
-            self.reach_new_linked_names(ino).await?;
-            self.state.lock().inodes.get(ino)?.may_lack_older_names = false;
-        }
-        Ok(())
-    }
-
-    /// Catches up all of the file's names, and gives the inode those that `choose` leaves.
+    /// Catches up all of the file's names and gives them. The inode gets those that `choose` leaves.
     async fn gather_linked_names(
         &self,
         ino: u64,
         empties: bool,
-        links: Links<'_>,
+        seeker: Seeker<'_>,
         choose: impl Fn(&mut Vec<Stat>) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Stat>> {
+        let mut _pause = None;
         loop {
+            // Each write meanwhile would miss the new name, and have to be sent again.
+            let node = self.node_or_last(ino).await?;
+            _pause = _pause.or(self.state.lock().inodes.get(ino)?.pause_for_new_names());
             // A write can still merge into one that has not been sent.
             let written = self.writes.progress().sent;
-            let mut names = self.level_linked_names(ino, links).await?;
+            let all = self.level_linked_names(node, seeker).await?;
+            let mut names = all.clone();
             choose(&mut names)?;
             if !self.add_linked_names(ino, names, empties, written).await? {
-                return Ok(());
+                return Ok(all);
             }
         }
     }
 
     /// Comes before the removal of a name that is claimed and looked at. It may be the only one that has all of the file's
-    /// writes, or that its inode knows. Gives the claim of its links, which keeps others from copying it until it has gone.
-    pub(super) async fn hand_to_linked_names(&self, path: &Path) -> Result<Option<Claim>> {
+    /// writes, or that a writer knows.
+    pub(super) async fn hand_to_linked_names(&self, path: &Path) -> Result<Heirs> {
         let (ino, own) = {
             let inodes = &self.state.lock().inodes;
             let own = inodes.stat_at(path).filter(|own| !own.ties.names().is_empty());
-            let Some(found) = inodes.at(path).zip(own.cloned()) else { return Ok(None) };
+            let Some(found) = inodes.at(path).zip(own.cloned()) else { return Ok(Heirs::default()) };
             found
         };
         let paths: Vec<_> = [path].into_iter().chain(own.ties.names()).cloned().collect();
@@ -110,120 +113,45 @@ impl Volume {
         let lives_on = names.len() > 1 || is_relisted;
         self.state.lock().inodes.get(ino)?.lives_on = lives_on;
         if !lives_on {
-            return Ok(None);
+            return Ok(Heirs::default());
         }
         self.raise_link_count(ino, path).await;
-        let mut is_first = true;
-        loop {
-            let links = self.session.claim_links(&own).await.map_err(errno)?;
-            let is_news = !is_first || is_relisted || links.as_ref().is_some_and(Claim::is_news);
-            let handed = if self.open_at(path).is_some() {
-                self.gather_for_open_file(ino, Links::Leaving(path)).await
-            } else if is_news || !are_level(&names) {
-                self.level_linked_names(ino, Links::Leaving(path)).await.map(drop)
-            } else {
-                Ok(())
-            };
+        let links = self.session.claim_links(&own).await.map_err(errno)?;
+        let leaving = self.session.leaving(&own).await.map_err(errno)?;
+        let seeker = Seeker::Claimant(links.as_ref());
+        let handed = match self.open_at(path) {
+            Some(_) => self.gather_for_open_file(ino, seeker).await,
+            None => self.level_linked_names(self.node_or_last(ino).await?, seeker).await,
+        };
+        let handover = match handed {
+            Ok(names) => leaving.and_then(|leaving| leaving.to(&names)),
             // A full site must let files go.
-            let Some(failure) = handed.err().filter(|it| ![Errno::ENOSPC, Errno::EDQUOT].contains(it)) else {
-                return Ok(links);
-            };
-            let Some(links) = links.filter(|_| is_first) else { return Err(failure) };
-            // Someone else may have caught the names up while the claim was lost, so it looks again.
-            ensure(links.release_unbroken().await == Err(Error::LockLost), failure)?;
-            is_first = false;
-        }
+            Err(Errno::ENOSPC | Errno::EDQUOT) => None,
+            Err(errno) => return Err(errno),
+        };
+        Ok(Heirs { links, handover })
     }
 
     /// Finds all the names of a linked file, and catches up those that lack writes. Nothing for any other file.
-    async fn level_linked_names(&self, ino: u64, links: Links<'_>) -> Result<Vec<Stat>> {
-        let (mut names, mut asked) = (Vec::<Stat>::new(), Vec::new());
-        let (mut attempts, mut tried) = (0, None);
-        loop {
-            let node = self.node_or_last(ino).await?;
-            if node.links == 0 || (node.links == 1 && node.stat.ties.names().is_empty()) {
-                return Ok(Vec::new());
-            }
-            // Those from a name that has gone since do not count.
-            let is_same_name = tried.replace(node.stat.path.clone()).is_some_and(|it| it == node.stat.path);
-            attempts = if is_same_name { attempts + 1 } else { 0 };
-            if attempts == ATTEMPTS {
-                break;
-            }
-            asked.extend(self.linked_names_of(ino)?);
-            if self.try_to_level(&node.stat, &mut asked, &mut names, links).await? {
-                break;
-            }
+    async fn level_linked_names(&self, node: Node, seeker: Seeker<'_>) -> Result<Vec<Stat>> {
+        let ino = node.ino;
+        let is_alone = match seeker {
+            Seeker::Writer => self.state.lock().inodes.get(ino)?.writes.file.is_only_at(&node.stat),
+            Seeker::Claimant(_) => node.stat.ties.names().is_empty(),
+        };
+        if node.links == 0 || (node.links == 1 && is_alone) {
+            return Ok(Vec::new());
         }
-        Ok(names)
-    }
-
-    /// Likewise for an inode that has just lost all its names. Its last writes may have reached only some of them.
-    pub(in crate::volume) async fn level_parted_names(&self, ino: u64) -> Result<()> {
-        let parted = self.state.lock().inodes.get(ino)?.parted.clone();
-        let (mut names, mut asked) = (Vec::new(), parted.iter().map(|name| name.path.clone()).collect());
-        'names: for own in &parted {
-            for _ in 0..ATTEMPTS {
-                if self.try_to_level(own, &mut asked, &mut names, Links::Unclaimed).await? {
-                    break 'names;
-                } else if names.is_empty() {
-                    break;
-                }
-            }
+        let known = [vec![node.stat.path], self.linked_names_of(ino)?].concat();
+        try_join_all(known.iter().map(|name| self.catch_up(name, async {})).collect::<Vec<_>>()).await?;
+        self.await_writes_to(&[&known, node.stat.ties.names()].concat()).await;
+        let found = self.find_names(ino, seeker).await?;
+        if !found.names.iter().any(|name| known.contains(&name.path)) {
+            // It has just lost them, and a writer goes on as after any rename.
+            self.look_at_all_names(ino).await?;
+            return Ok(Vec::new());
         }
-        if !parted.is_empty() {
-            self.state.lock().inodes.get(ino)?.parted.clear();
-        }
-        Ok(())
-    }
-
-    /// Makes `names` those of the file `own`, or none if that has left its path. True if they needed no catching up, and
-    /// all were among those `asked` about, to which it adds.
-    async fn try_to_level(
-        &self,
-        own: &Stat,
-        asked: &mut Vec<Path>,
-        names: &mut Vec<Stat>,
-        links: Links<'_>,
-    ) -> Result<bool> {
-        asked.extend(own.ties.names().iter().chain([&own.path]).cloned());
-        asked.extend(names.iter().map(|name| name.path.clone()));
-        asked.sort_unstable();
-        asked.dedup();
-        try_join_all(asked.iter().map(|name| self.catch_up(name, async {})).collect::<Vec<_>>()).await?;
-        self.await_writes_to(asked).await;
-        let view = self.session.view().await.map_err(errno)?;
-        *names = view.hard_links(&own.path, asked).await.map_err(errno)?;
-        if !names.first().is_some_and(|now| is_still_linked(own, now)) {
-            self.state.lock().cache.doubt(&own.path);
-            names.clear();
-        } else if names.iter().all(|name| asked.binary_search(&name.path).is_ok()) {
-            if are_level(names) {
-                return Ok(true);
-            }
-            let claim = match links {
-                Links::Claimed | Links::Leaving(_) => None,
-                Links::Unclaimed => self.session.claim_links(&names[0]).await.map_err(errno)?,
-            };
-            let levelling = async {
-                let view = self.session.view().await?;
-                let now = view.hard_links(&own.path, asked).await?;
-                if !now.first().is_some_and(|now| is_still_linked(own, now)) {
-                    self.state.lock().cache.doubt(&own.path);
-                    names.clear();
-                    return Ok(Vec::new());
-                }
-                *names = now;
-                match links {
-                    Links::Leaving(path) => self.session.level_for_removal(&view, names, path).await,
-                    _ => self.session.level(&view, names).await,
-                }
-            };
-            let changed = Claim::during(claim, levelling).await.map_err(errno)?;
-            changed.iter().for_each(|name| self.state.lock().cache.doubt(name));
-            try_join_all(changed.iter().map(|name| self.announce(name)).collect::<Vec<_>>()).await?;
-        }
-        Ok(false)
+        Ok(found.names)
     }
 
     async fn await_writes_to(&self, names: &[Path]) {
@@ -239,7 +167,14 @@ impl Volume {
         let paths: Vec<_> =
             self.state.lock().inodes.get(ino)?.names().map(|name| name.path.clone()).collect();
         self.await_writes_to(&paths).await;
-        let found = self.session.latest().stat_many(&paths).await.map_err(errno)?;
+        let mut found = self.session.latest().stat_many(&paths).await.map_err(errno)?;
+        // The inode shows one name for all, so that must not lack what another has.
+        let names = Vec::from_iter(found.iter().flatten().cloned());
+        let may_differ = self.state.lock().inodes.get(ino)?.may_have_forked(&names);
+        if may_differ && let Ok(changed @ [_, ..]) = self.session.unite_links(&names).await.as_deref() {
+            changed.iter().for_each(|name| self.state.lock().cache.doubt(name));
+            found = self.session.latest().stat_many(&paths).await.map_err(errno)?;
+        }
         let found: Vec<_> = paths.into_iter().zip(found).collect();
         self.state.lock().inodes.observe_all(ino, &found);
         Ok(found)
@@ -280,10 +215,9 @@ impl Volume {
                 let is_known = inodes.stat_at(&name.path).is_some_and(|known| is_still_linked(known, name));
                 if inodes.at(&name.path) != Some(stays) || !is_known {
                     inodes.add_linked_name(stays, name.clone());
-                    is_uneven = stays == ino && inodes.get(ino)?.writes.written() > written;
+                    is_uneven |= stays == ino && inodes.get(ino)?.writes.written() > written;
                 }
             }
-            inodes.get(stays)?.is_uneven = is_uneven;
             let is_current = inodes.get(stays)?.links() as usize == names.len()
                 && names.iter().all(|name| inodes.stat_at(&name.path) == Some(name));
             (stays, is_current)
@@ -313,6 +247,7 @@ impl Volume {
         for other in self.look(path, likely).await? {
             let both = [path.clone(), other];
             self.await_writes_to(&both).await;
+            let acknowledged = self.writes.progress().acknowledged;
             let found = self.session.latest().stat_many(&both).await.map_err(errno)?;
             let inodes = &mut self.state.lock().inodes;
             if let [Some(own), Some(linked_name)] = &found[..]
@@ -322,6 +257,7 @@ impl Volume {
                 && let Some(ino) = inodes.at(&linked_name.path).filter(|_| is_free(inodes))
             {
                 inodes.add_linked_name(ino, own.clone());
+                inodes.get(ino)?.writes.note_shared(acknowledged);
                 return Ok(true);
             }
         }
@@ -332,23 +268,6 @@ impl Volume {
     pub(in crate::volume) async fn catch_up_names(&self, ino: u64) -> Result<()> {
         self.catch_up_inode(ino).await?;
         self.check_linked_names(ino, false, None).await
-    }
-
-    /// Whether someone else has renamed one of the names of a linked file, without its last write.
-    pub(in crate::volume) async fn has_left_linked_name(&self, ino: u64) -> Result<bool> {
-        let (names, write) = {
-            let inodes = &mut self.state.lock().inodes;
-            let inode = inodes.get(ino)?;
-            let Some((.., write)) = inode.writes.last_write() else { return Ok(false) };
-            let linked_names = inode
-                .linked_names
-                .iter()
-                .filter_map(|linked_name| Some((linked_name.path.clone(), linked_name.lineage.born?)));
-            (linked_names.chain(inode.taken.clone()).collect::<Vec<_>>(), write)
-        };
-        let asks: Vec<_> =
-            names.iter().map(|(path, born)| self.session.was_left(path, *born, write)).collect();
-        Ok(try_join_all(asks).await.map_err(errno)?.contains(&true))
     }
 
     pub(in crate::volume) fn linked_names_of(&self, ino: u64) -> Result<Vec<Path>> {

@@ -50,9 +50,14 @@ impl Volume {
             // That may have shown that the directory has gone.
             self.child(parent, name, AccessFlags::X_OK).await?;
         }
-        if self.join_known_linked_name(&path).await? {
+        let renamed = self.look(&path, |_, found| found.filter(|it| it.lineage.origin.is_some())).await?;
+        let writer = renamed.and_then(|found| self.writer_of(&found));
+        if self.join_known_linked_name(&path).await? || writer.is_some() {
             // It must cover the other names too.
             drop(_pin);
+            if let Some(writer) = writer {
+                self.find_writer(writer).await?;
+            }
             _pin = self.pin_name(parent, name).await;
             path = self.child(parent, name, AccessFlags::X_OK).await?.1;
         }

@@ -4,6 +4,7 @@ mod bursts;
 mod changes;
 mod claims;
 mod closes;
+mod follow;
 mod implicit;
 mod link;
 mod link_counts;
@@ -29,6 +30,7 @@ pub use self::changes::ChangeClaim;
 pub use self::closes::Closes;
 pub use self::link_counts::SAFE_COUNT;
 pub use self::listing::OpenDir;
+pub use self::pins::Pin;
 use self::pins::Pins;
 use crate::caller::Creation;
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use fuser::{AccessFlags, Errno};
 use plait_client::{Claim, Path, Stat};
 
+use super::linked_names::Heirs;
 use super::pins::Pin;
 use crate::aliases;
 use crate::backlog::Edit;
@@ -21,12 +22,12 @@ impl Volume {
 
     /// Keeps the bytes of an open or linked file that is about to lose its name. Nobody may write meanwhile.
     /// The caller keeps the result until the name has gone.
-    pub(super) async fn preserve(&self, path: &Path) -> Result<Option<Claim>> {
-        let links = self.hand_to_linked_names(path).await?;
-        let Some(ino) = self.open_at(path) else { return Ok(links) };
+    pub(super) async fn preserve(&self, path: &Path) -> Result<Heirs> {
+        let heirs = self.hand_to_linked_names(path).await?;
+        let Some(ino) = self.open_at(path) else { return Ok(heirs) };
         // `ESTALE` means that someone else has taken the name from it already.
         self.version(ino).await.map(drop).or_else(|errno| ensure(errno == Errno::ESTALE, errno))?;
-        Ok(links)
+        Ok(heirs)
     }
 
     /// [`Self::reserve`] for something that must be there, and be a directory or not.
@@ -46,11 +47,8 @@ impl Volume {
             self.drain().await;
         }
         self.admit_removal(parent, &path).await?;
-        let links = self.preserve(&path).await?;
-        self.remove(&dir, &path, Edit::Delete, claim, pin)?.await?;
-        if let Some(links) = links {
-            _ = links.release().await;
-        }
+        let heirs = self.preserve(&path).await?;
+        self.remove(&dir, &path, Edit::Delete, (claim, heirs), pin)?.await?;
         self.free_lost_names().await;
         Ok(())
     }
@@ -81,7 +79,7 @@ impl Volume {
         ensure(self.look(&path, |_, found| found).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
         self.drain().await;
         let seen = self.session.latest().dir_as_seen(&path).await.map_err(errno)?;
-        let removal = self.remove(&dir, &path, Edit::RemoveDir(seen), claim, pin)?;
+        let removal = self.remove(&dir, &path, Edit::RemoveDir(seen), (claim, Heirs::default()), pin)?;
         let last = self.state.lock().writes.last();
         let announcing = async {
             self.acknowledged(last).await;
@@ -96,7 +94,7 @@ impl Volume {
         dir: &Stat,
         path: &Path,
         edit: Edit,
-        claim: Claim,
+        (claim, heirs): (Claim, Heirs),
         pin: Pin,
     ) -> Result<impl Future<Output = Result<()>> + use<>> {
         let state = &mut *self.state.lock();
@@ -104,7 +102,9 @@ impl Volume {
         let (deleted, volume, name) = (self.commit(state, path, None, edit), self.clone(), path.clone());
         let removal = async move {
             let _pin = pin;
-            deleted.await.map(|()| volume.state.lock().inodes.unlink(&name))
+            deleted.await.map(|()| volume.state.lock().inodes.unlink(&name))?;
+            heirs.finish(&volume).await;
+            Ok(())
         };
         Ok(self.release_after(removal, claim, path))
     }

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use fuser::{AccessFlags, Errno, RenameFlags};
 
-use plait_client::{Claim, Error, Path, Rename, RenameRules, Renamed, Stat};
+use plait_client::{Error, Path, Rename, RenameRules, Renamed, Stat};
 use plait_model::OrderKey;
 use tokio::sync::oneshot;
 
+use super::linked_names::Heirs;
 use super::pins::Pin;
 use crate::aliases;
 use crate::cache::split;
@@ -59,7 +60,7 @@ impl Volume {
         if self.are_one_file(&from, &to).await? {
             return Ok(());
         }
-        let links = self.prepare_rename(&ends, &dir).await?;
+        let heirs = self.prepare_rename(&ends, &dir).await?;
 
         // Once sent it runs to its end, even if the caller gives up: the inodes must follow their files.
         let (caller, _waiting) = oneshot::channel();
@@ -67,13 +68,12 @@ impl Volume {
             let mut left_behind = self.state.lock().inodes.files_from(&from);
             let mut arrived = Vec::new();
             let renamed =
-                self.commit_rename(&ends, &mut rename, links, (&mut left_behind, &mut arrived), caller).await;
+                self.commit_rename(&ends, &mut rename, heirs, (&mut left_behind, &mut arrived), caller).await;
             {
                 let (_pin, state) = (pin, &mut *self.state.lock());
                 if renamed.is_ok() {
                     state.cache.moved(&from, &to);
                 }
-                rename.caught_up().iter().for_each(|name| state.cache.doubt(name));
                 if is_dir || renamed.is_err() {
                     state.cache.clear(self.writes.progress().acknowledged);
                 }
@@ -179,12 +179,13 @@ impl Volume {
         Ok(dir)
     }
 
-    /// Comes before a rename's commit, and counts on the target to go. Gives the claim of its links, to be kept until then.
-    async fn prepare_rename(&self, ends: &Ends, dir: &Stat) -> Result<Option<Claim>> {
+    /// Comes before a rename's commit, and counts on the target to go.
+    async fn prepare_rename(&self, ends: &Ends, dir: &Stat) -> Result<Heirs> {
         let Ends { from: (_, from), to: (_, to), is_dir, .. } = ends;
         // A linked source's links are claimed next, and their holder may wait for no others.
         let is_plain = self.state.lock().inodes.stat_at(from).is_some_and(|it| it.ties.names().is_empty());
-        let links = self.preserve(to).await?.filter(|_| is_plain);
+        let mut heirs = self.preserve(to).await?;
+        heirs.links.take_if(|_| !is_plain);
         self.state.lock().writes.check_open()?;
         self.make_explicit(&mut self.state.lock(), dir)?;
         if *is_dir && self.stat(from).await?.is_none() {
@@ -199,7 +200,7 @@ impl Volume {
         {
             self.drain().await;
         }
-        self.admit(Intent::Change).await.map(|()| links)
+        self.admit(Intent::Change).await.map(|()| heirs)
     }
 
     /// Takes the files that it moves out of `left_behind`, and adds those that arrive as unfinished to `arrived`.
@@ -208,7 +209,7 @@ impl Volume {
         &self,
         ends: &Ends,
         rename: &mut Rename,
-        mut links: Option<Claim>,
+        mut heirs: Heirs,
         (left_behind, arrived): (&mut BTreeMap<Path, u64>, &mut Vec<Path>),
         mut caller: oneshot::Sender<()>,
     ) -> Result<Option<OrderKey>> {
@@ -229,18 +230,15 @@ impl Volume {
         };
         loop {
             if let Renamed::Done(key) = rename.commit(&mut each).await.map_err(rename_errno)? {
-                // By this the target's other names count one link less.
-                if let Some(links) = links {
-                    _ = links.release_acknowledged().await;
-                }
+                heirs.finish(self).await;
                 return Ok(key);
             }
-            drop(links.take());
+            heirs = Heirs::default();
             let recovering = async {
                 let renamed = rename.recover().await.map_err(errno)?;
                 if let Renamed::Interrupted = renamed {
                     let dir = self.check_ends(ends, true).await.map_err(|_| Errno::EIO)?;
-                    links = self.prepare_rename(ends, &dir).await.map_err(|_| Errno::EIO)?;
+                    heirs = self.prepare_rename(ends, &dir).await.map_err(|_| Errno::EIO)?;
                 }
                 Ok::<_, Errno>(renamed)
             };

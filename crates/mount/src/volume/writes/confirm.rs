@@ -1,15 +1,13 @@
-//! Finds out whether someone else has ended a file under the mount's writes.
+//! Finds out whether someone else has moved, linked or ended a file under the mount's writes.
 
 use std::sync::Arc;
 
 use fuser::Errno;
 use futures::future::try_join_all;
-use plait_client::{Error, Path};
-use plait_model::OrderKey;
-use plait_model::late::Fate;
+use plait_client::{Error, OpenFile, Path};
 
 use crate::errors::{Result, errno, warn};
-use crate::inodes::{Inode, Link};
+use crate::inodes::{Inode, Link, Trace};
 use crate::volume::{State, Volume};
 
 impl State {
@@ -24,7 +22,17 @@ impl State {
         Ok(())
     }
 
-    pub(in crate::volume) fn note_stale(&mut self, path: Path) {
+    pub(in crate::volume) fn refuse_as_stale(&mut self, ino: u64) -> Result<()> {
+        let inode = self.inodes.get(ino)?;
+        if inode.writes.refused().is_none() {
+            inode.writes.refuse(Errno::ESTALE);
+            let path = inode.stat.path.clone();
+            self.note_stale(path);
+        }
+        Ok(())
+    }
+
+    fn note_stale(&mut self, path: Path) {
         let refusal = Error::Stale(path).to_string();
         warn(format!("a write may not have been saved: {refusal}"));
         self.writes.refusal.get_or_insert(refusal);
@@ -50,68 +58,45 @@ impl Volume {
         self.state.lock().inodes.get(ino).map(|inode| inode.writes.hand_over(written))
     }
 
-    /// Refuses the file's further writes if someone else has ended it, unless that has cost none of those so far.
+    /// Gets the file's writes to the names that it has now. It refuses further writes if someone else has ended the file,
+    /// unless that has cost none of those so far.
     pub(in crate::volume) async fn confirm(&self, ino: u64) -> Result<()> {
-        let _pin = self.pin(ino).await;
-        self.reach_new_linked_names(ino).await?;
-        let is_parted = self.has_left_linked_name(ino).await?;
-        if is_parted {
-            self.state.lock().inodes.detach_all(ino);
+        let is = |test: fn(&Inode) -> bool| self.state.lock().inodes.get(ino).map(|inode| test(inode));
+        loop {
+            self.follow_file(ino, Inode::may_live_on).await?;
+            let _pin = self.pin(ino).await;
+            self.confirm_names(ino).await?;
+            if !is(|it| it.may_live_on() && it.trace == Trace::Unknown)? {
+                break;
+            }
         }
-        self.level_parted_names(ino).await?;
         let has_ended =
-            |inode: &mut Inode| matches!(inode.link, Link::Stale) && inode.writes.refused().is_none();
-        if !self.state.lock().inodes.get(ino).map(has_ended)?
-            || (!is_parted && self.has_ended_whole(ino).await?)
-        {
+            |it: &Inode| matches!(it.link, Link::Stale) && !it.may_live_on() && it.writes.refused().is_none();
+        if !is(has_ended)? {
             return Ok(());
         }
-        let state = &mut *self.state.lock();
-        let inode = state.inodes.get(ino)?;
-        if inode.writes.refused().is_none() {
-            inode.writes.refuse(Errno::ESTALE);
-            let path = inode.stat.path.clone();
-            state.note_stale(path);
+        // One that was given no bytes, as a lock file, loses nothing unless it lives on under another name.
+        let may_end = is(|Inode { writes, has_had_linked_names, .. }| {
+            writes.is_handed_over() && (!has_had_linked_names || writes.written() <= writes.handed_over())
+        })?;
+        let file = self.acknowledged_writes(ino).await?;
+        match file.has_ended_whole(&self.session, may_end).await.map_err(errno)? {
+            true => Ok(()),
+            false => self.state.lock().refuse_as_stale(ino),
         }
-        Ok(())
     }
 
-    /// Whether no write of bytes to the file is void, and all that is left of it has its last change, or its bytes had been
-    /// handed over. One that was given no bytes, as a lock file, loses nothing unless it lives on under another name.
-    async fn has_ended_whole(&self, ino: u64) -> Result<bool> {
-        let (last_write, may_end, is_confirmed, is_filled_late) = {
+    /// The inode's names, with at least its writes so far.
+    pub(in crate::volume) async fn acknowledged_writes(&self, ino: u64) -> Result<OpenFile> {
+        let written = self.state.lock().inodes.get(ino)?.writes.written();
+        self.stamped(written).await;
+        let (file, sent) = {
             let inodes = &mut self.state.lock().inodes;
-            let Inode { writes, has_had_linked_names, .. } = &*inodes.get(ino)?;
-            let may_end = writes.is_handed_over() && !has_had_linked_names;
-            (writes.last_write(), may_end, writes.written() <= writes.handed_over(), writes.is_filled_late())
+            let inode = inodes.get(ino)?;
+            (inode.writes.file.clone().with_names(inode.file_names()), inode.writes.written())
         };
-        let Some((path, born, key)) = last_write else { return Ok(false) };
-        // Nothing if it had no other name.
-        let have_other_names_all = async || {
-            let names = self.session.last_names(&path, born, key).await.map_err(errno)?;
-            Result::Ok(
-                (names.len() > 1).then(|| names.iter().all(|name| name.history() == names[0].history())),
-            )
-        };
-        let is_whole = match self.session.fate(&path, born, Some(key)).await.map_err(errno)? {
-            Fate::Carried => is_confirmed || have_other_names_all().await? != Some(false),
-            Fate::Stays => may_end || (!is_filled_late && have_other_names_all().await? == Some(true)),
-            Fate::Renamed | Fate::Deleted => false,
-        };
-        Ok(is_whole && !self.has_void_fill(ino, None).await?)
-    }
-
-    /// Whether a write of bytes after `since` is void. What became of the file after that write makes no difference.
-    pub(in crate::volume) async fn has_void_fill(&self, ino: u64, since: Option<OrderKey>) -> Result<bool> {
-        let (fills, written) = self
-            .state
-            .lock()
-            .inodes
-            .get(ino)
-            .map(|it| (it.writes.fills_after(since), it.writes.written()))?;
-        self.acknowledged(written).await;
-        let asks: Vec<_> = fills.iter().map(|(path, fills)| self.session.is_any_void(path, *fills)).collect();
-        Ok(try_join_all(asks).await.map_err(errno)?.contains(&true))
+        self.acknowledged(sent).await;
+        Ok(file)
     }
 
     /// Announces the file's writes, and makes the next look at it show the renames that they came too late for. Any
@@ -128,7 +113,7 @@ impl Volume {
             self.stamped(written).await;
             self.settle_claim(ino).await;
             let unmet =
-                |it: &mut Inode| (it.writes.may_miss_a_rename() && it.is_named()).then(|| it.targets());
+                |it: &mut Inode| (it.writes.may_miss_a_rename() && it.takes_writes()).then(|| it.targets());
             let Some(names) = self.state.lock().inodes.get(ino).map(unmet)? else {
                 return self.announce_file(ino).await.map(|()| Vec::new());
             };

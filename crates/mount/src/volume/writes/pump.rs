@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use fuser::Errno;
 use futures::FutureExt;
-use plait_client::{Attrs, Error, Kind, Path, Pending, Session, Write};
+use plait_client::{Attrs, Error, Kind, Path, Pending, Session, Write, Written};
 use plait_model::change::Amendment;
 use plait_model::{Change, OrderKey};
 use tokio::sync::oneshot;
@@ -243,10 +243,9 @@ impl Volume {
                         }
                     }
                     if let Some(inode) = sent.witness.ino().and_then(|ino| inodes.get(ino).ok()) {
-                        inode.writes.note_stamped(&path, born.unwrap_or(key), key);
-                        if fills {
-                            inode.writes.note_fill(&path, born.unwrap_or(key), has_offset, key);
-                        }
+                        let names = sent.target.names().map(|(path, born)| (path, born.unwrap_or(key)));
+                        let written = Written { starts_over: begins_file, fills, has_offset };
+                        inode.writes.file.note_write(names, key, written);
                     }
                     if changes_names {
                         cache.name_changed(&path, key.time);
