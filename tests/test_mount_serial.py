@@ -117,7 +117,8 @@ def set_up(top):
 
 def state_of(top):
     def describe(path):
-        return path.read_bytes(), path.stat().st_mode, [os.getxattr(path, key) for key in os.listxattr(path)]
+        found, values = path.stat(), [os.getxattr(path, key) for key in os.listxattr(path)]
+        return path.read_bytes(), found.st_mode, found.st_nlink, values
 
     return {name: describe(top / name) for name in NAMES if (top / name).exists()}
 
@@ -129,8 +130,11 @@ def replay(top, steps):
     with contextlib.ExitStack() as stack:
         programs = [stack.enter_context(contextlib.closing(Program(top))) for _ in range(3)]
         for number, call, outcome in steps:
-            if call[0] == "open":
-                programs[number].close()
+            if outcome == "ESTALE" and call[0] in ("append", "close"):
+                # Only a file that has no name left may refuse its writer.
+                if os.fstat(programs[number].file).st_nlink:
+                    return None, None
+                outcome = None
             if outcome == "EBUSY":  # A mount that shows a file as two inodes may refuse, with no effect.
                 if not (top / call[1]).exists() or (top / call[1]).stat().st_nlink == 1:
                     return None, None
@@ -143,11 +147,23 @@ def replay(top, steps):
 
 
 def play(rng, pool, tops, local):
-    """It ends early once a program is told that another mount has taken its open file or its directory."""
-
     def call_after(program, call, delay):
         time.sleep(delay)
         return program.call(*call)
+
+    def check(steps):
+        nonlocal orders, state
+        state = state_of(witness)
+        longer = [[*order, *more] for order in orders for more in orders_of(steps)]
+        earlier, orders = orders[0], distinct(local, longer, state)
+        assert orders, "\n".join(
+            map(str, ["after", *earlier, "no order of", *steps, "gives", *state.items()])
+        )
+
+    def close(numbers):
+        for number in numbers:
+            if programs[number].file is not None:
+                check([(number, ("close",), programs[number].call("close"))])
 
     *tops, witness = tops
     set_up(rng.choice(tops))
@@ -156,28 +172,17 @@ def play(rng, pool, tops, local):
         programs = [Program(top) for top in tops]
         for program in programs:
             stack.callback(program.call, "close")
-        for turn in range(10):
+        for _ in range(10):
             numbers = rng.sample(range(3), rng.choice([2, 3]))
             chosen = [programs[number] for number in numbers]
             calls = [random_call(rng, program, state) for program in chosen]
-            if any(it.call("close") for it, call in zip(chosen, calls, strict=True) if call[0] == "open"):
-                return turn
+            close(number for number, call in zip(numbers, calls, strict=True) if call[0] == "open")
             outcomes = list(pool.map(call_after, chosen, calls, [rng.random() / 250 for _ in calls]))
             for program, outcome in zip(chosen, outcomes, strict=True):
                 assert outcome != "EBUSY" or any(it.top == program.top and it.file for it in programs)
-            if "ESTALE" in outcomes:
-                return turn
-            steps, state = list(zip(numbers, calls, outcomes, strict=True)), state_of(witness)
-            longer = [[*order, *more] for order in orders for more in orders_of(steps)]
-            earlier, orders = orders[0], distinct(local, longer, state)
-            # An unlock cannot report a refused write, so the `close` does.
-            if not orders and "ESTALE" in [it.call("close") for it in programs]:
-                return turn
-            assert orders, "\n".join(
-                map(str, ["after", *earlier, "no order of", *steps, "gives", *state.items()])
-            )
+            check(list(zip(numbers, calls, outcomes, strict=True)))
+        close(range(3))
     assert [state_of(top) for top in tops] == [state] * len(tops)
-    return turn + 1
 
 
 def orders_of(steps):
@@ -206,10 +211,8 @@ def distinct(local, orders, state):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_calls_at_once_have_the_result_of_some_order(new_cluster, tmp_path, seed):
     """With an odd seed, two of the three programs share a mount."""
-    rng, turns = random.Random(seed), 0
+    rng = random.Random(seed)
     with mounts_of_one_site(new_cluster, tmp_path, seed, 4, mock.ANY) as tops, ThreadPoolExecutor() as pool:
         tops[0] = tops[seed % 2]
         for game in range(40):
-            turns += play(rng, pool, [top / str(game) for top in tops], tmp_path / "local")
-    print(turns, "turns were checked")
-    assert turns >= 100
+            play(rng, pool, [top / str(game) for top in tops], tmp_path / "local")
