@@ -10,7 +10,6 @@ import time
 from unittest import mock
 
 import fsspec
-import plait
 import pytest
 from conftest import running
 from harness import eventually
@@ -44,7 +43,7 @@ def files(session):
 @pytest.mark.parametrize(
     "flags, label, kept", [(APPEND, "appends", b"late"), (os.O_WRONLY, "writes", b"\0\0late")]
 )
-def test_what_another_sites_rename_missed_is_in_a_late_file(
+def test_what_missed_the_rename_of_a_file_that_has_gone_is_in_a_late_file(
     own_cluster, container, tmp_path, flags, label, kept
 ):
     far = own_cluster.connect("brisk", container)
@@ -53,7 +52,7 @@ def test_what_another_sites_rename_missed_is_in_a_late_file(
         own_cluster.dev("partition", "arden")
         try:
             far.rename("d", "e")
-            far.put("d/log", b"successor")
+            far.put_many({"d/log": b"successor", "e/log": b"next"})
             with opened(top / "d/log", flags) as file:
                 os.lseek(file, 2, os.SEEK_SET)
                 os.write(file, b"late")
@@ -61,7 +60,7 @@ def test_what_another_sites_rename_missed_is_in_a_late_file(
             own_cluster.dev("heal")
         far.wait_for(token(top))
         (late,) = (it for it in far.list("") if it.path.startswith(f"d%log.late-{label}-"))
-        assert files(far) == {"d/log": b"successor", "e/log": b"first", late.path: kept}
+        assert files(far) == {"d/log": b"successor", "e/log": b"next", late.path: kept}
         assert late.mode == 0o600
         eventually((top / late.path).exists)
         if label == "appends":
@@ -71,29 +70,23 @@ def test_what_another_sites_rename_missed_is_in_a_late_file(
             (top / late.path).unlink()
         assert not (top / late.path).exists()
         far.wait_for(token(top))
-        assert files(far) == {"d/log": b"successor", "e/log": b"first", "found": kept}
+        assert files(far) == {"d/log": b"successor", "e/log": b"next", "found": kept}
 
 
 @pytest.mark.parametrize("renamer", ["mount", "python"])
 @pytest.mark.parametrize("writer", ["mount", "python"])
-def test_within_a_site_each_confirmed_line_is_once_in_a_rotated_log(
-    cluster, container, arden, mount, unsure, writer, renamer
-):
+def test_within_a_site_each_line_is_once_in_a_rotated_log(cluster, container, arden, mount, writer, renamer):
     system = fsspec.filesystem("plait", config=cluster.config("arden"), skip_instance_cache=True)
-    here, there, confirmed = unsure, mount(), []
+    here, there = mount(), mount()
 
     def write():
         for number in range(300):
-            try:
-                with (
-                    open(here / "log", "ab")
-                    if writer == "mount"
-                    else system.open(f"{container}/log", "ab") as log
-                ):
-                    log.write(b"%d\n" % number)
-                confirmed.append(b"%d" % number)
-            except OSError as error:
-                assert error.errno == errno.ESTALE
+            with (
+                open(here / "log", "ab")
+                if writer == "mount"
+                else system.open(f"{container}/log", "ab") as log
+            ):
+                log.write(b"%d\n" % number)
 
     (thread := threading.Thread(target=write)).start()
     rotations = 0
@@ -106,8 +99,7 @@ def test_within_a_site_each_confirmed_line_is_once_in_a_rotated_log(
             pass
         thread.join(0.02)
     lines = [line for path, data in files(arden).items() if ".late-" not in path for line in data.split()]
-    assert rotations and confirmed
-    assert set(confirmed) <= set(lines) and len(lines) == len(set(lines))
+    assert rotations and sorted(map(int, lines)) == list(range(300))
 
 
 def test_a_file_closes_well_if_a_rename_took_all_its_writes(mount, arden):
@@ -146,7 +138,7 @@ def test_no_file_closes_well_that_was_removed_just_before_a_rename_above_it(unsu
         assert closed == set(os.listdir(unsure / new))
 
 
-def test_an_append_to_a_file_that_is_known_to_be_renamed_stores_nothing(cluster, container, arden):
+def test_an_append_to_a_file_that_is_known_to_be_renamed_goes_to_its_new_name(cluster, container, arden):
     system = fsspec.filesystem("plait", config=cluster.config("arden"), skip_instance_cache=True)
     file = system.open(f"{container}/log", "ab")
     file.write(b"first")
@@ -154,9 +146,8 @@ def test_an_append_to_a_file_that_is_known_to_be_renamed_stores_nothing(cluster,
     arden.rename("log", "log.1")
     eventually(lambda: not system.exists(f"{container}/log"))
     file.write(b"second")
-    with pytest.raises(plait.StaleError):
-        file.close()
-    assert files(arden) == {"log.1": b"first"}
+    file.close()
+    assert files(arden) == {"log.1": b"firstsecond"}
 
 
 @pytest.mark.parametrize("inside", ["run", "run/sub"])

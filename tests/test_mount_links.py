@@ -156,34 +156,23 @@ def test_a_link_has_the_append_that_it_races(cluster, container, mount, arden, a
     assert set(stored(arden, [mine, other], sum(names, ()))) == {b"old new"}
 
 
-def test_an_append_that_races_the_rename_of_another_name_reaches_all_names_or_none(
-    cluster, container, mount, arden, tmp_path
-):
+def test_an_append_that_races_the_rename_of_another_name_reaches_all_names(mount, arden):
     def append(file, delay):
         time.sleep(delay)
-        try:
-            with file:
-                file.write(b" new")
-        except OSError as error:
-            assert error.errno == errno.ESTALE
-            return {b"old", b"old new"}
-        return {b"old new"}
+        with file:
+            file.write(b" new")
 
-    other = mount()
-    with (
-        mounted(cluster, "arden", container, tmp_path / "mine", code=mock.ANY) as mine,
-        ThreadPoolExecutor() as pool,
-    ):
+    mine, other = mount(), mount()
+    with ThreadPoolExecutor() as pool:
         for number in range(200):
             a, b, c = (f"{name}{number}" for name in "abc")
             (mine / a).write_text("old")
             os.link(mine / a, mine / b)
             appending = pool.submit(append, (mine / a).open("ab"), number % 20 / 2500)
             os.rename(other / b, other / c)
-            allowed = appending.result()
+            appending.result()
             arden.wait_for(arden.site_token(), PATIENCE)
-            kept, renamed = arden.get_many([a, c])
-            assert kept == renamed and kept in allowed, number
+            assert arden.get_many([a, c]) == [b"old new"] * 2, number
 
 
 @pytest.mark.parametrize("then", ["touch b", "rm a", "echo other > c; mv c a"])
@@ -298,19 +287,25 @@ def test_two_mounts_take_turns_at_an_open_linked_file(mount, flags):
 
 
 @pytest.mark.parametrize("changed, other", ["ab", "ba"])
-@pytest.mark.parametrize("how, result", [("append", b"old new"), ("put", b" new")])
-def test_a_name_that_another_writer_changes_becomes_a_file_of_its_own(
-    mount, arden, changed, other, how, result
-):
-    top = mount()
-    (top / "a").write_text("old")
-    os.link(top / "a", top / "b")
-    arden.wait_for(os.getxattr(top, "user.plait.token").decode())
-    getattr(arden, how)(changed, b" new")
-    eventually(lambda: (top / changed).read_bytes() == result)
-    assert (top / other).read_bytes() == b"old"
-    (top / other).write_text("mine")
-    assert ((top / changed).read_bytes(), (top / other).stat().st_nlink) == (result, 1)
+def test_a_name_that_another_writer_replaces_becomes_a_file_of_its_own(linked, arden, changed, other):
+    arden.put(changed, b"new")
+    eventually(lambda: (linked / changed).read_bytes() == b"new")
+    assert (linked / other).read_bytes() == b"old"
+    (linked / other).write_text("mine")
+    assert ((linked / changed).read_bytes(), (linked / other).stat().st_nlink) == (b"new", 1)
+
+
+@pytest.mark.parametrize("is_known", [False, True])
+def test_plain_appends_to_two_names_end_in_one_order_under_both(linked, mount, arden, is_known):
+    for name, data in zip("abab", [b"1", b"2", b"3", b"4"], strict=True):
+        arden.append(name, data)
+    top = linked if is_known else mount()
+    os.getxattr(top, f"user.plait.after.{arden.token()}")
+    if is_known:
+        assert {(top / name).read_bytes() for name in "ab"} == {b"old1234"}
+    with open(top / "b", "ab") as file:
+        file.write(b"5")
+    assert (stored(arden, [top], "ab"), (top / "a").stat().st_nlink) == ([b"old12345"] * 2, 2)
 
 
 def test_an_open_file_lives_on_under_the_name_that_another_writer_leaves(mount, arden):
@@ -328,27 +323,22 @@ def test_an_open_file_lives_on_under_the_name_that_another_writer_leaves(mount, 
 @pytest.mark.parametrize("renamed", "ab")
 @pytest.mark.parametrize("is_noticed", [False, True])
 @pytest.mark.parametrize("writes_on", [False, True])
-def test_a_write_that_a_renamed_name_of_a_hard_link_lacks_is_refused(
-    cluster, container, mount, tmp_path, renamed, is_noticed, writes_on
-):
-    other = mount()
-    fails = writes_on and not is_noticed
-    with mounted(cluster, "arden", container, tmp_path / "mine", code=int(fails)) as top:
-        (top / "a").touch()
-        os.link(top / "a", top / "b")
-        outcome = pytest.raises(OSError, match="Stale") if fails else contextlib.nullcontext()
-        with outcome, opened(top / renamed, os.O_WRONLY | os.O_APPEND) as file:
-            os.write(file, b"old")
-            os.fsync(file)
-            (other / renamed).rename(other / "c")
-            if is_noticed:
-                assert not (top / renamed).exists()
-            if writes_on:
-                os.write(file, b" new")
-        (kept,) = {"a", "b"} - {renamed}
-        assert {(other / name).read_bytes() for name in (kept, "c")} == {b"old new" if writes_on else b"old"}
-        (top / kept).write_bytes(b"again")
-        assert [(other / name).read_bytes() for name in (kept, "c")] == [b"again"] * 2
+def test_a_write_reaches_a_name_that_another_mount_has_renamed(mount, renamed, is_noticed, writes_on):
+    top, other = mount(), mount()
+    (top / "a").touch()
+    os.link(top / "a", top / "b")
+    with opened(top / renamed, os.O_WRONLY | os.O_APPEND) as file:
+        os.write(file, b"old")
+        os.fsync(file)
+        (other / renamed).rename(other / "c")
+        if is_noticed:
+            assert not (top / renamed).exists()
+        if writes_on:
+            os.write(file, b" new")
+    (kept,) = {"a", "b"} - {renamed}
+    assert {(other / name).read_bytes() for name in (kept, "c")} == {b"old new" if writes_on else b"old"}
+    (top / kept).write_bytes(b"again")
+    assert [(other / name).read_bytes() for name in (kept, "c")] == [b"again"] * 2
 
 
 @pytest.mark.parametrize("changed, other", ["ab", "ba"])

@@ -94,7 +94,6 @@ ENDINGS = {
     "replaced": (replace, {"d/out": b"finished"}),
     "rewritten": (lambda path: path.write_bytes(b"finished"), {"d/out": b"finished"}),
     "removed": (os.unlink, {}),
-    "moved": (lambda path: path.parent.rename(path.parent.with_name("e")), {"e/out": b"first"}),
 }
 
 
@@ -249,20 +248,26 @@ def test_within_a_mount_an_open_file_outlasts_truncation_and_renames(mount):
 )
 def test_a_change_of_attributes_revives_nothing_and_spares_a_successor(sites, change):
     here, there = sites.mount("arden"), sites.mount("brisk")
-    for name in ("deleted", "renamed", "replaced"):
+    def attributes(path):
+        found = path.stat()
+        return found.st_size, found.st_mode, found.st_mtime_ns
+
+    for name in ("deleted", "renamed", "replaced", "new"):
         (here / name).write_bytes(b"data")
     sites.meet(here, there)
     with sites.apart():
         (here / "deleted").unlink()
-        (here / "renamed").rename(here / "replaced")
-        before = (here / "replaced").stat()
+        (here / "renamed").rename(here / "moved")
+        (here / "new").rename(here / "replaced")
+        before = attributes(here / "replaced")
         for name in ("deleted", "renamed", "replaced"):
             change(there / name)
+        changed = attributes(there / "renamed")
     sites.meet(here, there)
     for top in (here, there):
-        after = (top / "replaced").stat()
-        assert [name for name in os.listdir(top) if name[0] != "."] == ["replaced"]
-        assert (after.st_size, after.st_mode, after.st_mtime_ns) == (4, before.st_mode, before.st_mtime_ns)
+        eventually(lambda top=top: attributes(top / "moved") == changed)
+        assert sorted(name for name in os.listdir(top) if name[0] != ".") == ["moved", "replaced"]
+        assert attributes(top / "replaced") == before
 
 
 def test_an_fsspec_appender_does_not_write_into_a_successor(cluster, container, arden):

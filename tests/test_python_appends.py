@@ -24,7 +24,6 @@ def test_a_compressed_append_is_saved_by_its_close(fs, container):
     [
         (lambda fs, name: fs.pipe(name, b"retry"), {"f": b"retry"}),
         (lambda fs, name: fs.rm(name), {}),
-        (lambda fs, name: fs.mv(name, f"{name}2"), {"f2": OLD + b"!"}),
     ],
 )
 def test_an_append_reaches_no_other_file_than_the_one_opened(fs, container, name, change, left):
@@ -36,6 +35,16 @@ def test_an_append_reaches_no_other_file_than_the_one_opened(fs, container, name
     with pytest.raises(plait.StaleError):
         file.close()
     assert contents(fs, container) == left
+
+
+def test_an_append_follows_its_file_and_spares_the_next_at_that_name(fs, container, name):
+    with fs.open(name, "ab") as file:
+        file.write(b"!")
+        file.flush()
+        fs.mv(name, f"{name}2")
+        fs.pipe(name, b"retry")
+        file.write(b"late")
+    assert contents(fs, container) == {"f": b"retry", "f2": OLD + b"!late"}
 
 
 def test_appenders_that_create_a_file_together_are_all_kept(fs, container):

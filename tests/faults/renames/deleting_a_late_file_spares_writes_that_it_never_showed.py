@@ -1,5 +1,5 @@
-"""Jobs at Brisk and Corvel append to a log, and fsync, while Arden rotates it. Corvel is cut off for longer. At Arden a user does what
-docs/concepts.md says: adds the late file to the renamed one, and deletes it. Corvel's line must still be in some file at
+"""Jobs at Brisk and Corvel append to a log, and fsync, while Arden rotates it and then replaces the old one. Corvel is cut off
+for longer. At Arden a user adds the late file to the replacement, and deletes it. Corvel's line must still be in some file at
 the end. Control: the late file is not deleted."""
 
 import os
@@ -19,6 +19,7 @@ for site in ("brisk", "corvel"):
 for site in places:
     dev("partition", site)
 near.rename("log", "log.1")
+near.put("log.1", b"packed\n")
 near.publish()
 for site, place in places.items():
     with open(place / "log", "ab", 0) as log:

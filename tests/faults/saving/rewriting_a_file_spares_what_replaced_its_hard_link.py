@@ -2,8 +2,8 @@
 """A mount publishes `work` as `result` with a hard link. Another mount at the site then replaces `result`
 with a new file, by a rename, and removes a second link. Python appends to a third. Three seconds later the first
 mount writes `echo ... > work`. That must not touch the new `result`, which is another file, nor bring the
-removed name back, nor empty the third, which Python's change has made a file of its own. With `by-mount` the
-other mount appends, and the third stays a name of `work`. Control: the names are copies."""
+removed name back. The third stays a name of `work`, so it is rewritten too. With `by-mount` the
+other mount appends. Control: the names are copies."""
 
 import os
 import shutil
@@ -36,7 +36,7 @@ with at() as session:
     check("the removed name exists", not session.exists("removed"), session.exists("removed"))
     check(
         "the link that another writer changed",
-        session.get("appended") == (b"scratch\n" if BY_MOUNT and not CONTROL else b"draft\nmore\n"),
+        session.get("appended") == (b"scratch\n" if not CONTROL else b"draft\nmore\n"),
         session.get("appended"),
     )
 verdict("the other mount's changes to stay")

@@ -15,38 +15,6 @@ use crate::*;
 const HERE: SiteId = SiteId(0);
 const HOME: NodeId = node(0, 0);
 
-/// A change through the open file "f" crosses another site's rename to "g". Gives what "g" then has.
-async fn change_beside_a_rename(sim: &Sim, change: Effect) -> String {
-    publish(sim, HOME, "f", "first").await;
-    let (renamer, writer) = (open(sim, HOME).await, open(sim, node(1, 0)).await);
-    sees(sim, &writer, "f", "first").await;
-    let born = writer.session.latest().stat("f").await.unwrap().lineage.born.unwrap();
-    let apart = sim.world().isolate(HERE);
-    writer.write("f", Effect::ToFile(born, change.into())).await.unwrap();
-    renamer.rename("f", "g").await.unwrap();
-    sim.world().heal(apart);
-    sim.sleep(AGES).await;
-    read(sim, HOME, "g").await.unwrap()
-}
-
-#[test]
-#[should_panic(expected = "the renamed file lacks a change")]
-fn a_renamed_file_has_another_sites_unseen_append() {
-    case(&[THREE, THREE], async |sim| {
-        let renamed = change_beside_a_rename(sim, append(" line")).await;
-        assert_eq!(renamed, "first line", "the renamed file lacks a change");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the renamed file lacks a change")]
-fn a_renamed_file_has_another_sites_unseen_truncation() {
-    case(&[THREE, THREE], async |sim| {
-        let renamed = change_beside_a_rename(sim, Effect::Truncate(2)).await;
-        assert_eq!(renamed, "fi", "the renamed file lacks a change");
-    });
-}
-
 #[test]
 #[should_panic(expected = "a dead holder keeps its lock")]
 fn a_lock_is_freed_while_its_holder_and_its_node_are_silent() {
