@@ -58,6 +58,9 @@ impl Oracle {
             session.restored_at.take_if(|at| self.freshness.terms[&mark.term] > *at);
             session.has_lost_its_past &= session.restored_at.is_some();
         }
+        if self.ignores_files {
+            return;
+        }
         let seen = self.check_value(&read, reached, &response.value, &shown);
         let session = &mut self.sessions[number];
         session.causes.extend(seen);

@@ -56,6 +56,8 @@ pub struct Oracle {
     pub now: Now,
     pub checks: Tally,
     pub tells_its_story: bool,
+    /// The script checks what files hold. It makes links and resends, which [`Files`] cannot work out.
+    pub ignores_files: bool,
     copies: Copies,
     disks: Disks,
     confirmed: Confirmed,

@@ -225,7 +225,7 @@ impl Oracle {
             self.dismissals.entry(path.clone()).or_default().push(**dismissal);
         } else if let Some((path, effect, attrs)) = session.intents.remove(&op.time) {
             self.files.add(path, key, id, effect, attrs);
-        } else {
+        } else if !self.ignores_files {
             if op.source.is_none() {
                 // It moves the session's own put, which its last answer may lack.
                 own_put = op.edits[1].change.departure().map(|it| self.history.by_key[&it.began]);

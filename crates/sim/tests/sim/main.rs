@@ -23,6 +23,7 @@ mod names;
 mod no_tokens;
 mod old_disks;
 mod on_demand;
+mod open_files;
 mod operations;
 mod peak;
 mod promises;
