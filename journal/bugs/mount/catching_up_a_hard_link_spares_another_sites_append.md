@@ -11,10 +11,8 @@ If `b` had missed nothing, it kept the append in both cases.
 **Cause.** Before a name goes, `level` catches the others up by writes at offsets and a truncation to the size that its view has. That erases an unseen append which sorts earlier.
 The design counts on the fullest name to keep it, but that is the one which goes. A rename has done this since it catches up the other names.
 
-**Fix.** [A removal](../../hard-links.md#before-a-name-is-removed) gives the other names only what they lack, and truncates nothing.
+**Fix.** Names are caught up by [resending](../../open-files.md) the writes that each lacks, under their first keys. A rename catches up nothing, and an unseen append sorts among the resent ones.
 
 **Failed attempt.** To append what `b` lacks gave `two` twice, since Brisk had caught `b` up when it opened it.
 
-**Left.** A rename still truncates, and the append is then in a late file. Without the truncation, the two names would have one history and different bytes.
-
-**Test.** The case of this name. With `rename` it is expected to fail.
+**Test.** The case of this name.

@@ -11,8 +11,6 @@ All of the second program's calls succeeded, also its `close`. But `b` lacked 4 
 [The design](../../hard-links.md#how-they-stay-alike) leaves it to the appender's `close` to catch `b` up again, but by then the name that had them has gone. The `close` finds one name, and is content.
 [Another site's append](catching_up_a_hard_link_spares_another_sites_append.md) is lost in the same way.
 
-**Fix.** [A removal](../../hard-links.md#before-a-name-is-removed) appends what `b` lacks, and keeps the claim of the links until `a` has gone.
+**Fix.** Names are caught up by [resending](../../open-files.md) the writes that each lacks, under their first keys. That overwrites nothing.
 
-**Left.** By reading: another mount can catch `b` up just before the removal, and erase an append that is held up until after the remover's view.
-
-**Test.** The case of this name. It lost lines within two rounds before, and none in 80 after. It keeps its mark for what is left.
+**Test.** The case of this name.

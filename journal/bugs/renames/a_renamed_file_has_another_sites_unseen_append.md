@@ -6,8 +6,7 @@
 
 **Cause.** A rename copies the layout that it sees to the new path's shard. The change has its record at the old path's.
 
-**Fix.** Open, and nothing was built. It is not impossible: some node could forward the change under a key just above the rename's, which all forwarders can derive.
-But until that record arrives a cut shows the change in no file, so the late file would have to stay and be removed in the same step. The target may have been renamed again, or pruned below that key.
-And a forwarded truncation would destroy bytes that the renamer has since flushed under the new name, which is worse than a file that is too long.
+**Fix.** The writer, or a node if that has ended, [resends the change](../../open-files.md) to the new path under its first key, and takes it out of the late file in the same operation.
+A truncation so erases only the writes that sort before it, as on one disk.
 
-**Test.** The test of this name and `a_renamed_file_has_another_sites_unseen_truncation` in the simulator, which are expected to fail.
+**Test.** `test_a_write_follows_another_sites_rename`, and `test_a_change_of_attributes_revives_nothing_and_spares_a_successor` for truncations and modes.
