@@ -27,6 +27,7 @@ fn fold(inquiry: &Inquiry, pruned: &Pruned, name: &[u8]) -> Result<Fold> {
         table: inquiry.table,
         summaries: &Summaries::new(inquiry.tuning.summary_bytes),
         vacancies: &Vacancies::default(),
+        arrivals: &crate::Arrivals::default(),
         tuning: inquiry.tuning,
         pruned,
         sight: Sight { view: &View::from(inquiry.retained.floor.clone()), lost: inquiry.lost },
