@@ -180,9 +180,19 @@ def play(rng, pool, tops, local):
             outcomes = list(pool.map(call_after, chosen, calls, [rng.random() / 250 for _ in calls]))
             for program, outcome in zip(chosen, outcomes, strict=True):
                 assert outcome != "EBUSY" or any(it.top == program.top and it.file for it in programs)
-            check(list(zip(numbers, calls, outcomes, strict=True)))
+            steps = list(zip(numbers, calls, outcomes, strict=True))
+            check([step for step in steps if not has_lost_its_directory(step, steps)])
         close(range(3))
     assert [state_of(top) for top in tops] == [state] * len(tops)
+
+
+def has_lost_its_directory(step, steps):
+    """A call may fail with no effect if a directory on its way is renamed or replaced meanwhile."""
+    _, (_, *arguments), outcome = step
+    moved = {name for _, call, result in steps if call[0] == "rename" and not result for name in call[1:]}
+    return outcome == "ESTALE" and any(
+        isinstance(it, str) and os.path.dirname(it) in moved for it in arguments
+    )
 
 
 def orders_of(steps):
