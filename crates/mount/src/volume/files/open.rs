@@ -143,6 +143,30 @@ impl Volume {
         if let Some(writer) = moved.filter(|_| !is_last_try).and_then(|found| self.writer_of(&found)) {
             self.find_writer(writer).await?;
         }
+        loop {
+            let (file, is_done) = self.try_to_open(ino, flags, is_last_try).await?;
+            if is_done {
+                return Ok(file);
+            }
+            self.follow_file(ino, Inode::is_astray).await?;
+            let inodes = &mut self.state.lock().inodes;
+            let inode = inodes.get(ino)?;
+            if !inode.is_named() {
+                if inode.writes.refused().is_none() {
+                    inode.writes.refuse(Errno::ESTALE);
+                }
+                return Ok(file);
+            }
+        }
+    }
+
+    /// False if it has yet to truncate the file, which has just lost its name and may have another.
+    async fn try_to_open(
+        self: &Arc<Self>,
+        ino: u64,
+        flags: OFlags,
+        is_last_try: bool,
+    ) -> Result<(OpenFile, bool)> {
         let _pin = self.pin(ino).await;
         let (access, truncates) = (access_of(flags), flags.contains(OFlags::TRUNC));
         let path = self.path_of(ino)?.filter(|_| self.names.is_close_to_open() && !is_last_try);
@@ -192,10 +216,7 @@ impl Volume {
             let inode = inodes.get(ino)?;
             if matches!(inode.link, Link::Stale) {
                 ensure(is_last_try, Errno::ESTALE)?;
-                if truncates && inode.writes.refused().is_none() {
-                    inode.writes.refuse(Errno::ESTALE);
-                }
-                return Ok(file);
+                return Ok((file, !truncates));
             }
         }
         if truncates {
@@ -214,7 +235,7 @@ impl Volume {
             futures::try_join!(self.release_changed(ino, claim), self.announce_file(ino))?;
             self.note_truncation(ino, 0);
         }
-        Ok(file)
+        Ok((file, true))
     }
 
     /// Looks a name up and, if it has bytes, keeps them readable whatever becomes of the name.
