@@ -232,7 +232,7 @@ impl Reader<'_> {
             match descent
                 .runs
                 .lowest()
-                .filter(|&low| descent.resumes && Some(low) <= summary.map(|it| it.top))
+                .filter(|&low| descent.resumes && Some(low) <= summary.and_then(|it| it.version.highest))
             {
                 Some(low) => {
                     summary =
@@ -288,7 +288,10 @@ impl Reader<'_> {
             for record in held.into_iter().rev() {
                 let key = record.key;
                 left = left.saturating_sub(1);
-                if let Some(is_last) = runs.ends_with(key) {
+                let is_last = runs.may_end_with(&record, &mut version.highest);
+                if is_last && run.is_empty() && record.resend.is_none() {
+                    version.push(record, self.tuning);
+                } else {
                     run.push(record);
                     if !is_last {
                         continue;
@@ -296,8 +299,6 @@ impl Reader<'_> {
                     let sorted =
                         self.arrange(name, &version, version.state.shape, std::mem::take(&mut run))?;
                     version.push_all(sorted, self.tuning);
-                } else {
-                    version.push(record, self.tuning);
                 }
                 applied(&mut version, key, left);
             }

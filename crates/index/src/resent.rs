@@ -1,9 +1,7 @@
 //! Puts [resent writes](plait_model::resend) where they apply among a file's own.
 //!
 //! A resend is stored under its own key, and masks, snapshots and pruning go by that. Only the fold takes it apart. The
-//! records from the first key of its oldest write up to the resend are a *run*, which is sorted and applied as a whole.
-
-use std::ops::RangeInclusive;
+//! records that its writes sort in among are a *run* with it, which is sorted and applied as a whole.
 
 use plait_model::OrderKey;
 use rustc_hash::FxHashMap;
@@ -14,29 +12,29 @@ use crate::history::Reader;
 use crate::record::Record;
 use crate::version::Version;
 
-/// The keys of a path's runs, newest first. Those that overlap are one.
+/// For each resend of a path, newest first: its key, and the lowest key that it or a later one sorts in at.
 #[derive(Default)]
-pub struct Runs(Vec<RangeInclusive<OrderKey>>);
+pub struct Runs(Vec<(OrderKey, OrderKey)>);
 
 impl Runs {
     /// Takes the next record that applies, on the way down.
     pub fn pass(&mut self, record: &Record) {
         let Some(writes) = &record.resend else { return };
         let low = writes.keys().fold(record.key, OrderKey::min);
-        match self.0.last_mut().filter(|run| run.contains(&record.key)) {
-            Some(run) => *run = low.min(*run.start())..=*run.end(),
-            None => self.0.push(low..=record.key),
-        }
+        self.0.push((record.key, self.lowest().map_or(low, |later| later.min(low))));
     }
 
     pub fn lowest(&self) -> Option<OrderKey> {
-        self.0.last().map(|run| *run.start())
+        self.0.last().map(|&(_, low)| low)
     }
 
-    /// On the way up: whether the record with this key is in a run, and if so whether it is the last.
-    pub fn ends_with(&mut self, key: OrderKey) -> Option<bool> {
-        self.0.last().filter(|run| run.contains(&key))?;
-        Some(self.0.pop_if(|run| *run.end() == key).is_some())
+    /// Takes the next record on the way up, and raises the `highest` first key so far. Says whether a run may end with
+    /// it, since nothing above sorts in below that key.
+    pub fn may_end_with(&mut self, record: &Record, highest: &mut Option<OrderKey>) -> bool {
+        self.0.pop_if(|(key, _)| *key == record.key);
+        *highest =
+            record.resend.as_ref().map_or(Some(record.key), |writes| writes.keys().max()).max(*highest);
+        self.lowest().is_none_or(|low| Some(low) > *highest)
     }
 }
 

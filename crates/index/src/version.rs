@@ -106,6 +106,8 @@ pub struct Version {
     pub positions: Vec<Position>,
     /// Of those records, and of the void ones.
     pub tally: Tally,
+    /// The highest first key of the records so far. A resent write above it leaves them in their order.
+    pub highest: Option<OrderKey>,
     /// How many records were applied.
     pub records: usize,
     /// How many of them changed bytes that were there.
@@ -129,6 +131,10 @@ impl Version {
     pub fn push_all(&mut self, records: impl IntoIterator<Item = Record>, tuning: &Tuning) {
         let mut is_full = self.tail.len() >= tuning.segment_records.max(self.records / SEGMENT_SHARE);
         records.into_iter().for_each(|record| self.apply(record, &mut is_full));
+        // Each summary would hold a long run's records.
+        if self.tail.len() > tuning.segment_records.pow(2).max(1 + self.records / SEGMENT_SHARE) {
+            self.close_segment();
+        }
     }
 
     fn apply(&mut self, mut record: Record, is_full: &mut bool) {
