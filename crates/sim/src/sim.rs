@@ -89,6 +89,11 @@ impl Sim {
         self.world.borrow_mut()
     }
 
+    /// Leaves it to the script to check what files hold.
+    pub fn ignore_files(&self) {
+        self.world().oracle.ignores_files = true;
+    }
+
     pub fn now(&self) -> Now {
         self.world().now()
     }

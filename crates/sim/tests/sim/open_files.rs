@@ -100,7 +100,7 @@ impl Game<'_> {
             (7..9, Some(Writer { file, .. })) => {
                 let synced =
                     file.sync(session, |path| async move { session.meet_renames(&path).await.map(drop) });
-                synced.await.inspect(|()| sim.world().oracle.checks.count("synced open files"))
+                synced.await
             }
             (0..10, writer) => {
                 let (file, names) = open_file(session, &name, None).await?;
@@ -182,7 +182,7 @@ fn writes_through_open_files_stay_once_and_in_order() {
         println!("seed {seed}");
         let sites = vec![if seed % 3 == 0 { THREE } else { BRIEF }; 2 + usize::from(seed % 4 == 0)];
         Sim::run(seed, &sites.clone(), Trace::Off, async move |sim| {
-            sim.world().oracle.ignores_files = true;
+            sim.ignore_files();
             sim.sleep(ms(1500)).await;
             open(&sim, node(0, 0)).await.session.put("d/first", "").await.unwrap();
             sim.sleep(SOON).await;
