@@ -8,8 +8,8 @@ use plait_model::change::meta_bytes;
 use plait_model::incarnation::{Incarnation, Write};
 use plait_model::origin::{Identity, rename_tag};
 use plait_model::query::{Lineage, Stat};
-use plait_model::unfinished::{OpenWriters, is_closing};
 use plait_model::ties::{History, Relisting, Ties, digest};
+use plait_model::unfinished::{OpenWriters, is_closing};
 use plait_model::{Block, Change, Kind, Meta, OrderKey, Path, Piece, Ranges, Time, limits};
 
 use crate::mask::Mask;
@@ -36,7 +36,7 @@ pub fn sets_history(record: &Record, began: Option<OrderKey>) -> bool {
     let is_put = matches!(record.change, Change::Put { .. });
     let is_later_part = began.is_some_and(|began| record.key != began && is_part(record, began));
     is_put
-        || (is_later_part && !record.is_resent)
+        || (is_later_part && !record.is_resent && matches!(record.change, Change::WriteAt { .. }))
         || Relisting::of(&record.change).is_some_and(|it| it.new.history.is_some())
 }
 
