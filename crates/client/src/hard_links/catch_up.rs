@@ -95,12 +95,17 @@ impl Session {
         let mending = async {
             let view = self.view().await?;
             let mut names = view.names_of(files).await?;
-            let again = self.catch_up_names(&view, &names).await?;
-            caught_up.changed.extend(again.changed);
-            caught_up.changed.extend(self.relist(introductions(&names)).await?);
-            if !again.apart.is_empty() {
-                caught_up.changed.extend(self.level_bases(&view, &mut names, &again.apart).await?);
+            let mut again = self.catch_up_names(&view, &names).await?;
+            if !again.apart.is_empty() && names[0].ties.unlisted == 0 {
+                // A rename that crossed the file's first link has made another file, which no name lists.
+                names = view.hard_links(&names[0].path, &[]).await?;
+                again.apart = self.catch_up_names(&view, &names).await?.apart;
             }
+            caught_up.changed.extend(again.changed);
+            caught_up.changed.extend(match again.apart.is_empty() {
+                true => self.relist(introductions(&names)).await?,
+                false => self.level_bases(&view, &mut names, &again.apart).await?,
+            });
             Ok((names, caught_up.changed))
         };
         Claim::during(claim, mending).await
@@ -148,13 +153,11 @@ impl Session {
     }
 }
 
-/// Whether `target` has nothing that `source` has not had too. Whoever writes to a name knows of the older ones.
+/// Whether `target` has nothing that `source` has not had too.
 fn is_behind(target: &File, source: &File) -> bool {
     let blocks = |file: &File| file.pieces.iter().filter_map(Piece::block).collect::<BTreeSet<_>>();
     target.stat.history().writes < source.stat.history().writes
-        && (source.stat.lineage.born < target.stat.lineage.born
-            || target.stat.lineage.writes == 1
-            || blocks(target).is_subset(&blocks(source)))
+        && (target.stat.lineage.writes == 1 || blocks(target).is_subset(&blocks(source)))
 }
 
 /// The parts of a change that gives `target` the bytes and the mtime of `source`, and stores no data.

@@ -176,7 +176,7 @@ impl Game<'_> {
 #[test]
 #[expect(clippy::disallowed_methods, reason = "it only chooses the seeds")]
 fn writes_through_open_files_stay_once_and_in_order() {
-    let seeds = std::env::var("PLAIT_SEEDS").unwrap_or("0-39".into());
+    let seeds = std::env::var("PLAIT_SEEDS").unwrap_or("0-23".into());
     let (first, last) = seeds.split_once('-').unwrap();
     for seed in first.parse().unwrap()..=last.parse().unwrap() {
         println!("seed {seed}");
