@@ -76,10 +76,10 @@ pub fn put_and_resend(stored: &[u8], born: OrderKey) -> Option<[Vec<u8>; 2]> {
         return None;
     }
     let Change::PutAndResend { attrs, mut writes } = decode(stored).ok()? else { return None };
-    let outlook = &stored[..stored.len() - split_outlook(stored).1.len()];
+    let start = &stored[..stored.len() - rest(stored).len()];
     let put = Change::PutInParts { attrs, pieces: writes.take_base(), last: 1 };
     Some([put, Change::ToFile { born, amendment: Amendment::Resend(writes) }].map(|change| {
-        let mut record = outlook.to_vec();
+        let mut record = start.to_vec();
         encode_into(&change, &mut record);
         record
     }))
