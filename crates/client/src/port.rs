@@ -7,9 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use plait_model::history::AsOf;
 use plait_protocol::session::{self as machine, Event, Outcome};
-use plait_protocol::wire::client::{At, Call, CallId, Read, Reply, Request, Response};
+use plait_protocol::wire::client::{At, Call, CallId, Reply, Request, Response};
 use plait_protocol::{Error, Now};
 use tokio::sync::{Notify, oneshot};
 
@@ -104,13 +103,6 @@ impl Port {
             }
             machine.call(now, call, now.saturating_add(timeout), waiter)
         });
-        Calling::new(self, Some(id), awaited)
-    }
-
-    pub(crate) fn read_as_of(self: &Arc<Self>, read: Read, as_of: AsOf, timeout: Duration) -> Calling {
-        let (waiter, awaited) = oneshot::channel();
-        let id = self
-            .act(|machine, now| machine.read_as_of(now, read, as_of, now.saturating_add(timeout), waiter));
         Calling::new(self, Some(id), awaited)
     }
 

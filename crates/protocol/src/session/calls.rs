@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use plait_model::access::Shown;
-use plait_model::history::AsOf;
 
 use super::{Event, Link, Outcome, Session};
 use crate::wire::client::{At, Basis, Call, CallId, GUESS_AFTER, Read, Request, Response, Value};
@@ -74,17 +73,6 @@ impl<W> Session<W> {
             return self.call(now, call, deadline, waiter);
         }
         self.send_call(now, (call, Basis { whole: true, ..self.past.basis() }), deadline, Some(waiter));
-        self.next_id
-    }
-
-    /// Makes one read of the latest view without what is after `as_of`.
-    pub fn read_as_of(&mut self, now: Now, read: Read, as_of: AsOf, deadline: Now, waiter: W) -> CallId {
-        let call = Call::Read { at: At::Latest, read };
-        if self.ended.is_some() {
-            return self.call(now, call, deadline, waiter);
-        }
-        let basis = Basis { whole: false, as_of: Some(as_of), ..self.past.basis() };
-        self.send_call(now, (call, basis), deadline, Some(waiter));
         self.next_id
     }
 
