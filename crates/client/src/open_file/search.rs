@@ -75,8 +75,11 @@ impl OpenFile {
             );
             found.names = names;
         }
-        found.lacks_a_write = !found.names.is_empty()
-            && self.unconfirmed.iter().any(|run| run.names.iter().all(|name| ended.contains(name)));
+        // The caller may take a successor for the same file, as when an empty database is put anew.
+        let is_lost =
+            |name: &FileName| ended.contains(name) && found.names.iter().all(|it| it.path != name.0);
+        found.lacks_a_write =
+            !found.names.is_empty() && self.unconfirmed.iter().any(|run| run.names.iter().all(is_lost));
         Ok((found, news))
     }
 }
