@@ -1,0 +1,32 @@
+"""In a partition Brisk opens a file to everyone. Two seconds later Arden makes it private, and renames it. The later mode
+must stay, and likewise the later value of an attribute. The file has been renamed before, so its put lists its writes.
+Control: it is not renamed again."""
+
+import os
+import sys
+import time
+
+from rig import TMP, at, check, dev, mount, now, up, verdict
+
+up(sites="arden,brisk")
+session = at()
+session.put("draft", b"secret")
+session.rename("draft", "key")
+near, far = (mount("c", TMP / site, site) for site in ("arden", "brisk"))
+for top in (near, far):
+    os.getxattr(top, f"user.plait.after.{session.token()}")
+dev("partition", "brisk")
+for top, mode, state in [(far, 0o666, b"first"), (near, 0o600, b"second")]:
+    (top / "key").chmod(mode)
+    os.setxattr(top / "key", "user.state", state)
+    time.sleep(2)
+name = "key" if "control" in sys.argv else (near / "key").rename(near / "kept").name
+dev("heal")
+for top in (near, far):
+    session.wait_for(os.getxattr(top, "user.plait.token").decode(), timeout=60)
+# No late file shows for attributes, so only time tells that nothing more is forwarded.
+deadline, later = now() + 15, ("0o600", {"state": "second"})
+while (found := (oct(session.stat(name).mode), session.stat(name).meta)) == later and now() < deadline:
+    time.sleep(0.2)
+check("the mode and the metadata", found == later, found)
+verdict("the later ones to stay")
