@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
+use plait_model::condition::Condition;
 use plait_model::query::{Detail, File, Stat};
 use plait_model::writers::Writers;
 use plait_model::{
@@ -198,6 +199,30 @@ impl Reader<'_> {
         let born = version.state.inode.as_ref().map(|inode| inode.born);
         let earlier = |session| version.mask.last_of(session).filter(|&key| Some(key) > born);
         let seen = seen.into_values().flat_map(|key| earlier(key.session).into_iter().chain([key]));
-        Ok(Moved { through: version.floor.max(version.metadata_only_put), seen: seen.collect() })
+        // The puts that a condition has beaten would show again.
+        let through =
+            version.floor.max(version.metadata_only_put).max(version.base.as_ref().map(|base| base.key));
+        Ok(Moved { through, seen: seen.collect() })
+    }
+
+    /// The condition of a put that is to replace the version and nothing else.
+    pub fn condition(&self, name: &[u8], version: &Version) -> Result<Condition> {
+        let (mut through, mut seen) = (version.floor.max(version.metadata_only_put), BTreeMap::new());
+        let mut see = |key: OrderKey| {
+            let last = seen.entry(key.session).or_insert(key);
+            *last = key.max(*last);
+            if seen.len() > Condition::SESSIONS {
+                through = through.max(seen.pop_last().map(|(_, key)| key));
+            }
+        };
+        version.base.iter().flat_map(|base| &base.condition.seen.seen).for_each(|&key| see(key));
+        self.replay(name, version, Wanted::KeysFrom(OrderKey::default()), |record, _, _| {
+            if record.binding().is_none() {
+                see(record.key);
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        let seen = Moved { through, seen: seen.into_values().filter(|&key| Some(key) > through).collect() };
+        Ok(Condition { seen, follows: version.base.as_ref().map(|base| base.key) })
     }
 }

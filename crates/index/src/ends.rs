@@ -3,6 +3,7 @@
 //! The fold judges a write by the file that it meets. This judges it without folding, by the same [`Incarnation::admits`].
 
 use plait_model::change::{Amends, Verb};
+use plait_model::condition::Condition;
 use plait_model::incarnation::{Incarnation, Write};
 use plait_model::{Change, OrderKey, Position, SessionId};
 
@@ -34,19 +35,21 @@ pub struct End {
 enum Ending {
     /// By a put or a delete.
     Replaced,
+    /// By a rename, or by a put that replaces only what it has seen.
     Moved(Mask),
     /// With what it names, if it came through an open file.
     Rewritten(Option<OrderKey>),
     /// It also stands for the truncations up to `last`, which all name `born`.
-    Truncated {
-        born: OrderKey,
-        last: OrderKey,
-    },
+    Truncated { born: OrderKey, last: OrderKey },
 }
 
 impl End {
     pub fn of(key: OrderKey, position: Position, value: &[u8]) -> Option<Self> {
         let how = match record::verb(value)? {
+            Verb::Put if let Some(Condition { mut seen, follows }) = record::condition(value) => {
+                seen.seen.extend(follows);
+                Ending::Moved(Mask::of(key, &seen))
+            }
             Verb::Put | Verb::Delete => Ending::Replaced,
             Verb::Rewrite => Ending::Rewritten(None),
             Verb::ToFile { born, how: Amends::Rewrite } => Ending::Rewritten(Some(born)),

@@ -112,7 +112,7 @@ impl Shape {
         let file = match change {
             Change::Delete => Incarnation::default(),
             _ if self.regular && !resets(change) => self.file,
-            _ => Incarnation::begun_at(key),
+            _ => Incarnation::begun_at(record.begins),
         };
         let file = match record.to_file {
             Some(born) if record.rewrites_open_file => file.rewritten_at(key).truncated_by(born),
@@ -262,8 +262,15 @@ impl State {
         let is_base =
             !matches!(record.change, Change::Resend(_)) && sets_history(record, self.shape.file.began);
         let edit = self.change(record);
-        if let Some(inode) = self.inode.as_mut().filter(|_| is_base) {
-            inode.base = Some((record.key, inode.history()));
+        // A write below a put with a condition is part of that base.
+        if let Some(inode) = self.inode.as_mut()
+            && let Some(key) = inode
+                .base
+                .map(|(key, _)| key)
+                .filter(|&key| record.key < key)
+                .or(is_base.then_some(record.key))
+        {
+            inode.base = Some((key, inode.history()));
         }
         edit
     }
@@ -290,7 +297,7 @@ impl State {
         match change {
             Change::Put { attrs, .. } => {
                 let inode = self.inode.insert(Inode::new(attrs.kind, key));
-                inode.put = Some(key);
+                (inode.put, inode.born) = (Some(key), record.begins);
                 inode.date(key);
                 inode.mode = attrs.mode.unwrap_or(inode.mode);
                 inode.meta = std::mem::take(&mut attrs.meta);
@@ -340,7 +347,7 @@ impl State {
             // The put that lists a write has the attributes which the file had after it.
             let is_listed = is_resent && is_with_put && inode.put.is_some();
             inode.size = edit.size;
-            if !is_listed {
+            if !is_listed && Some(key) >= inode.put {
                 inode.mtime = if first_key < inode.born { mtime.max(inode.mtime) } else { mtime };
                 inode.last = inode.last.max(key);
             }

@@ -9,11 +9,11 @@ use parking_lot::{Mutex, MutexGuard};
 use plait_model::{Change, OrderKey, Ranges, View};
 
 use crate::compat::repairs::{self, Repairs};
+use crate::conditions::Base;
 use crate::emptying::Truncations;
 use crate::error::{Error, Result};
 use crate::fold::{self, Edit, Shape};
 use crate::key;
-use crate::mask::Mask;
 use crate::reclaim::Pruned;
 use crate::record::{Record, Records, Sight};
 use crate::resent::{self, Runs};
@@ -60,6 +60,18 @@ struct Descent {
     let_go: Vec<RangeInclusive<OrderKey>>,
     to_apply: usize,
     runs: Runs,
+    /// It ended at the top of a summary of which nothing is left but what that hides.
+    replaces: bool,
+}
+
+/// Whether a later put with a condition leaves nothing of the version, which is an earlier one and no more. So a key
+/// that only such puts write is read without its past.
+fn is_replaced(version: &Version, walk: &Walk) -> bool {
+    walk.condition.is_some()
+        && version.base.as_ref().is_some_and(Base::is_alone)
+        && version.records == 1
+        && version.undone.is_none()
+        && version.floor <= walk.floor
 }
 
 impl Descent {
@@ -80,6 +92,13 @@ impl Descent {
             } else if Some(key) <= top && found.last_rename.is_none() && walk.deleted.is_none() {
                 found.resumes = true;
                 break;
+            } else if let Some(below) =
+                summary.filter(|it| Some(key) <= top && is_replaced(&it.version, &walk))
+            {
+                walk.mask.merge(&below.version.mask);
+                found.start.positions.extend(&below.version.positions);
+                found.replaces = true;
+                break;
             } else if records.rows >= most_rows {
                 return Ok(None);
             }
@@ -97,7 +116,12 @@ impl Descent {
                 }
                 continue;
             } else if fate.is_gone() {
+                found.start.positions.extend(record.positions().filter(|_| fate == Fate::Beaten));
                 continue;
+            } else if found.start.base.as_ref().is_some_and(|base| base.comes_after(&record)) {
+                found.start.positions.extend(record.positions());
+                (walk.floor, walk.deleted) = (Some(key), deleted);
+                break;
             } else if deleted != walk.deleted {
                 found.start.positions.extend(record.positions());
             } else if deleted.is_some() && !record.may_be_spared() {
@@ -105,6 +129,15 @@ impl Descent {
                 found.start.positions.extend(record.positions());
                 (found.last_rename, walk.floor) = (found.last_rename.max(deleted), floor);
                 break;
+            }
+            match &mut found.start.base {
+                Some(base) => base.pass(&record),
+                None if record.binding().is_some() => {
+                    found.start.base = Base::of(&record);
+                    found.start.positions.extend(record.positions());
+                    found.last_rename = found.last_rename.max(Some(key));
+                }
+                None => {}
             }
             let undone = summary.and_then(|summary| summary.version.undone);
             if undone.is_some_and(|(_, declared)| !walk.lets_undo(declared))
@@ -247,6 +280,8 @@ impl Reader<'_> {
                 return Ok(summary.version.clone());
             }
             descent.start = Version::clone(&summary.version);
+        }
+        if let Some(summary) = summary.filter(|_| descent.resumes || descent.replaces) {
             unfolded = summary.unfolded.clone();
         }
 
@@ -289,7 +324,7 @@ impl Reader<'_> {
                 let key = record.key;
                 left = left.saturating_sub(1);
                 let is_last = runs.may_end_with(&record, &mut version.highest);
-                if is_last && run.is_empty() && record.resend.is_none() {
+                if is_last && run.is_empty() && record.resend.is_none() && record.condition.is_none() {
                     version.push(record, self.tuning);
                 } else {
                     run.push(record);
@@ -304,18 +339,29 @@ impl Reader<'_> {
             }
             version.settle(&self.sight.view.cut, self.tuning);
             let Some(keys) = let_go.pop() else { return Ok(version) };
-            held = self.stretch(name, &keys, &version.mask)?;
+            held = self.stretch(name, &keys, &version)?;
         }
     }
 
     /// The records in `keys` that apply, newest first.
-    fn stretch(&self, name: &[u8], keys: &RangeInclusive<OrderKey>, mask: &Mask) -> Result<Vec<Record>> {
+    fn stretch(
+        &self,
+        name: &[u8],
+        keys: &RangeInclusive<OrderKey>,
+        version: &Version,
+    ) -> Result<Vec<Record>> {
         let mut cursor = self.cursor(name, Some(*keys.end()))?;
         let mut records = Records::new(&mut cursor, name, self.sight)?;
         let mut found = Vec::new();
+        let is_lower_condition = |it: &Record| {
+            it.binding().is_some() && version.base.as_ref().is_none_or(|base| base.key != it.key)
+        };
         while let Some(row) = records.peek()?.filter(|(key, _)| keys.contains(key)) {
-            let applies =
-                |record: &Record| !matches!(record.change, Change::MovedAway(_)) && !mask.hides(row.0);
+            let applies = |record: &Record| {
+                !matches!(record.change, Change::MovedAway(_))
+                    && !version.mask.hides(row.0)
+                    && !is_lower_condition(record)
+            };
             found.extend(records.take(row)?.filter(applies));
         }
         self.spend(records.rows)?;
@@ -324,7 +370,7 @@ impl Reader<'_> {
 
     /// A segment's records, in the order in which they apply.
     pub fn records_of(&self, name: &[u8], version: &Version, segment: &Segment) -> Result<Vec<Record>> {
-        let mut records = self.stretch(name, &segment.keys, &version.mask)?;
+        let mut records = self.stretch(name, &segment.keys, version)?;
         records.reverse();
         let mut records = self.arrange(name, version, segment.shape, records)?;
         records.iter_mut().for_each(|record| version.empty(record));

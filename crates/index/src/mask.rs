@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use plait_model::lifespan::NEVER;
 use plait_model::{Moved, OrderKey, SessionId, Time, incarnation};
 
 /// A mask tells so many renames apart.
@@ -26,9 +27,14 @@ impl Mask {
     }
 
     pub fn add(&mut self, key: OrderKey, moved: &Moved) {
-        self.through = self.through.max(moved.through.min(Some(key)));
         let last = moved.seen.iter().max().filter(|_| self.renames.len() < RENAMES);
         self.renames.extend(last.map(|&last| (key, last)));
+        self.hide(key, moved);
+    }
+
+    /// Likewise for a put that replaces what it has seen.
+    pub fn hide(&mut self, key: OrderKey, moved: &Moved) {
+        self.through = self.through.max(moved.through.min(Some(key)));
         for seen in &moved.seen {
             let latest = key.time.checked_sub(u64::from(seen.session >= key.session));
             if let Some(time) = latest.min(Some(seen.time)) {
@@ -36,6 +42,13 @@ impl Mask {
                 *highest = time.max(*highest);
             }
         }
+    }
+
+    /// Adds all that a mask of lower records hides.
+    pub fn merge(&mut self, lower: &Self) {
+        let seen = lower.seen.iter().map(|(&session, &time)| OrderKey { time, session }).collect();
+        self.hide(NEVER, &Moved { through: lower.through, seen });
+        self.renames.extend(lower.renames.iter().take(RENAMES - self.renames.len()));
     }
 
     pub fn hides(&self, key: OrderKey) -> bool {

@@ -10,6 +10,7 @@ use plait_model::byte_mask::ByteMask;
 use plait_model::change::MetaChanges;
 use plait_model::change::{MovedData, Verb};
 use plait_model::codec::{self, Damaged};
+use plait_model::condition::Condition;
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::incarnation;
 use plait_model::lost::vacant;
@@ -39,6 +40,11 @@ pub const NO_CHANGE: u8 = 2;
 /// What the change in a record's row does.
 pub fn verb(value: &[u8]) -> Option<Verb> {
     Verb::of(value.get(1..)?)
+}
+
+/// That of the put in a record's row.
+pub fn condition(value: &[u8]) -> Option<Condition> {
+    Condition::of(&stored::meta_of_marked_put(value.get(1..)?)?)
 }
 
 /// A record that has just been stored.
@@ -93,6 +99,10 @@ pub struct Record {
     pub is_unfinished: bool,
     /// The hash of its pieces, if it is a put that expects a [vacant] path.
     pub vacant: Option<u64>,
+    /// What it replaces, if it is a put that replaces only what it has seen.
+    pub condition: Option<Arc<Condition>>,
+    /// Where the file begins that it puts. That is its key, unless an earlier write applies on top of it.
+    pub begins: OrderKey,
     /// Which bytes of a write at an offset count, if not all do.
     pub byte_mask: Option<Box<ByteMask>>,
     /// What a truncation through an open file takes even if it is void: in order, the highest of each log.
@@ -155,7 +165,9 @@ impl Record {
         };
         let (moved_data, parts) = (change.moved_data().cloned().map(Box::new), change.parts());
         let ((mut change, to_file), mut vacant) = (change.split_file(), None);
+        let mut condition = None;
         if is_marked && let Change::Put { attrs, .. } = &mut change {
+            condition = Condition::take(&mut attrs.meta).map(Arc::new);
             vacant = vacant::find(&attrs.meta);
             vacant::remove(&mut attrs.meta);
         }
@@ -169,6 +181,8 @@ impl Record {
             is_kept_if_void: is_marked,
             is_unfinished: stored::is_unfinished(&value[1..]),
             vacant,
+            condition,
+            begins: key,
             byte_mask,
             seen,
             truncates_to_zero,
@@ -214,6 +228,18 @@ impl Record {
         std::iter::once(self.position).chain(self.resent.iter().copied())
     }
 
+    /// Its condition, unless its bytes are not to be had. It then yields to the file before it, as any such put does.
+    pub fn binding(&self) -> Option<&Arc<Condition>> {
+        self.condition.as_ref().filter(|_| !self.is_metadata_only)
+    }
+
+    /// Whether it would begin a file at an empty path, and go on with one that is there.
+    pub fn may_begin_or_continue(&self) -> bool {
+        use Change::*;
+        matches!(self.change, Append { .. } | WriteAt { .. } | Truncate { .. } | Rewrite | EnsureDir { .. })
+            && self.to_file.is_none()
+    }
+
     /// The key that the write had when it was first sent.
     pub fn first_key(&self) -> OrderKey {
         if self.is_resent { self.order } else { self.key }
@@ -223,8 +249,7 @@ impl Record {
     /// stays as it is.
     pub fn into_writes(mut self, table: &dyn Table, name: &[u8], lost: &[Lost]) -> Result<Vec<Self>> {
         let Some(writes) = self.resend.take() else { return Ok(vec![self]) };
-        (self.change, self.is_metadata_only, self.is_sparse) =
-            (Change::Resend(Resend::default()), false, false);
+        self.leave_out();
         // Those that a put lists are lost with it, as its own bytes are.
         let is_listed = self.to_file.is_some_and(|born| born.time == self.key.time);
         let mut all = Vec::with_capacity(writes.len() + 1);
@@ -240,6 +265,12 @@ impl Record {
         }
         all.push(self);
         Ok(all)
+    }
+
+    /// Makes it change nothing.
+    pub fn leave_out(&mut self) {
+        (self.change, self.resend, self.in_parts) = (Change::Resend(Resend::default()), None, false);
+        (self.is_metadata_only, self.is_sparse) = (false, false);
     }
 
     /// Counts another record as a copy of the same write.
@@ -599,7 +630,8 @@ impl<'a, 'b> Records<'a, 'b> {
     pub fn peek_put(&self) -> Result<Option<Record>> {
         let row = self.peek()?.filter(|&(_, position)| self.sight.has(position)).zip(self.cursor.row());
         let record = row.and_then(|((key, position), (_, value))| Record::decode(key, position, value));
-        let put = record.filter(|record| matches!(record.change, Change::Put { .. }));
+        let put =
+            record.filter(|record| matches!(record.change, Change::Put { .. }) && record.condition.is_none());
         // A summary remembers what a look at many pieces has found.
         let is_metadata_only = |put: &Record| {
             let mut blocks = put.change.pieces().iter().filter_map(Piece::block);

@@ -6,6 +6,7 @@
 use plait_model::OrderKey;
 use rustc_hash::FxHashMap;
 
+use crate::conditions;
 use crate::error::Result;
 use crate::fold::{self, Shape};
 use crate::history::Reader;
@@ -19,8 +20,11 @@ pub struct Runs(Vec<(OrderKey, OrderKey)>);
 impl Runs {
     /// Takes the next record that applies, on the way down.
     pub fn pass(&mut self, record: &Record) {
-        let Some(writes) = &record.resend else { return };
-        let low = writes.keys().fold(record.key, OrderKey::min);
+        let low = match &record.resend {
+            Some(writes) => writes.keys().fold(record.key, OrderKey::min),
+            None if record.binding().is_some() => OrderKey::default(),
+            None => return,
+        };
         self.0.push((record.key, self.lowest().map_or(low, |later| later.min(low))));
     }
 
@@ -46,11 +50,14 @@ impl Reader<'_> {
         name: &[u8],
         version: &Version,
         mut shape: Shape,
-        records: Vec<Record>,
+        mut records: Vec<Record>,
     ) -> Result<Vec<Record>> {
-        if records.iter().all(|record| record.resend.is_none()) {
+        if records.iter().all(|record| record.resend.is_none() && record.binding().is_none()) {
             return Ok(records);
         }
+        records.retain(|record| !conditions::is_beaten(record, version.base.as_ref()));
+        conditions::put_first(&mut records);
+        let put = version.base.as_ref().filter(|base| base.applies).map(|base| base.key);
         // Each with the number of its stretch. No write passes from one to another.
         let mut all: Vec<(usize, Record)> = Vec::with_capacity(records.len());
         let (mut stretch, mut places) = (0, FxHashMap::default());
@@ -61,9 +68,12 @@ impl Reader<'_> {
             }
             let began = shape.file.began;
             shape.apply(&record);
-            if record.resend.is_none() && (shape.file.began != began || fold::sets_history(&record, began)) {
-                places.insert(record.key, all.len());
-                all.push((stretch + 1, record));
+            let begins = shape.file.began != began || fold::sets_history(&record, began);
+            if (begins && record.resend.is_none()) || Some(record.key) < put {
+                for write in record.into_writes(self.table, name, self.sight.lost)? {
+                    places.insert(write.order, all.len());
+                    all.push((stretch + 1, write));
+                }
                 stretch += 2;
                 continue;
             }

@@ -10,6 +10,7 @@ use plait_model::writers::Tally;
 use plait_model::{Change, Cut, OrderKey, Position, Ranges, Time};
 
 use crate::compat::truncations::is_overtaken;
+use crate::conditions::Base;
 use crate::emptying::Emptying;
 use crate::fold::{Inode, Shape, State};
 use crate::mask::Mask;
@@ -100,6 +101,7 @@ pub struct Version {
     /// The first record that may have left a hole. It is known only while something is lost.
     pub first_hole: Option<OrderKey>,
     pub mask: Mask,
+    pub base: Option<Base>,
     /// The void truncations that take bytes all the same, newest first.
     pub emptied: Vec<Emptying>,
     /// The records that decided it. After [`Version::settle`], in order, the highest of each log, and condensed.
@@ -206,6 +208,7 @@ impl Version {
             || record.change.has_offset() && self.first_hole.is_some_and(|hole| hole < record.key);
         let is_astray = |born| record.is_orphan && shape.file.began != Some(born);
         record.to_file.is_some_and(|born| !shape.admits(born, record, &self.mask) || is_astray(born))
+            || record.to_file.zip(self.base.as_ref()).is_some_and(|(born, base)| !base.admits(born))
             || is_overtaken(record, shape)
             // Only a directory's records are applied below it.
             || (record.spares_directory && shape.file.began.is_some())

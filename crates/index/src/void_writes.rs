@@ -67,7 +67,9 @@ pub fn sound_ends(
             record.as_mut().map(|it| it.look_for(table, name, Absent::declared(lost))).transpose()?;
             if record.is_none_or(|it| walk.pass_in_its_time(&it) == Fate::Takes || !it.is_metadata_only) {
                 ends.push_older(key, position, value);
-                if matches!(record::verb(value), Some(Verb::Put | Verb::Delete)) {
+                if matches!(record::verb(value), Some(Verb::Put | Verb::Delete))
+                    && record::condition(value).is_none()
+                {
                     resets.push(key);
                     walk = Walk::default();
                 }

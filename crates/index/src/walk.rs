@@ -22,14 +22,16 @@ pub enum Fate {
     Undone(Time),
     /// A put or a delete lies above it, or a rename of all up to there.
     Superseded,
-    /// A rename has carried it away.
+    /// A rename has carried it away, or a put with a condition has seen and replaced it.
     Taken,
+    /// It is a put with a condition, and a later one is the file's base. What it has replaced stays replaced.
+    Beaten,
 }
 
 impl Fate {
     /// Whether the path is as if it had never been.
     pub fn is_gone(self) -> bool {
-        matches!(self, Fate::Superseded | Fate::Taken)
+        matches!(self, Fate::Superseded | Fate::Taken | Fate::Beaten)
     }
 
     /// Whether records below it can die by it.
@@ -45,6 +47,8 @@ pub struct Walk {
     pub mask: Mask,
     /// The highest [`Change::DeleteFile`]. The records below it still decide whether a directory is left.
     pub deleted: Option<OrderKey>,
+    /// The highest put with a condition. Unlike another put, it is no floor.
+    pub condition: Option<OrderKey>,
     /// The lowest write by path, which has taken the path into use again for a rename below it.
     pub reuse: Option<OrderKey>,
     /// A rename has taken something, so such a write may have been pruned.
@@ -53,13 +57,6 @@ pub struct Walk {
     pub leaving: Mask,
     /// The parts that it lacks. Only the new path keeps those named, or no delete there could end the lack.
     pub lacked: LaneRanges,
-}
-
-/// Whether the record would begin a file at an empty path, and go on with one that is there.
-fn may_begin_or_continue(record: &Record) -> bool {
-    use Change::*;
-    matches!(record.change, Append { .. } | WriteAt { .. } | Truncate { .. } | Rewrite | EnsureDir { .. })
-        && record.to_file.is_none()
 }
 
 impl Walk {
@@ -80,20 +77,34 @@ impl Walk {
             self.mask.add(key, moved);
             self.floor = self.mask.through;
             return Fate::Takes;
+        } else if record.binding().is_some() && self.condition.is_some() {
+            self.replace(record);
+            return Fate::Beaten;
         } else if self.mask.hides(key) {
             return Fate::Taken;
         } else if record.is_metadata_only || (self.leaving.hides(key) && Some(key) > self.leaving.through) {
             // It may leave, and what it covers stay.
             return Fate::Doubtful;
         }
-        if record.spares_directory {
+        if record.binding().is_some() {
+            self.condition = Some(key);
+            self.replace(record);
+        } else if record.spares_directory {
             self.deleted.get_or_insert(key);
         } else if fold::resets(&record.change) {
             self.floor = Some(key);
-        } else if may_begin_or_continue(record) {
+        } else if record.may_begin_or_continue() {
             self.reuse = Some(key);
         }
         Fate::Applies
+    }
+
+    fn replace(&mut self, put: &Record) {
+        if let Some(condition) = &put.condition {
+            self.mask.hide(put.key, &condition.seen);
+            // It may have found the path empty, so no rename below it is undone.
+            (self.floor, self.has_left_again) = (self.mask.through, true);
+        }
     }
 
     /// The fate that the record had in its own time: what has superseded it since does not count.

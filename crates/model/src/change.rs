@@ -25,6 +25,7 @@ pub fn meta_bytes(meta: &Meta) -> usize {
     let shown = meta.iter().filter(|(name, value)| {
         crate::origin::parse(name, value).is_none()
             && crate::lost::vacant::parse(name, value).is_none()
+            && crate::condition::Condition::parse(name, value).is_none()
             && !crate::ties::Ties::are_in(name, value)
     });
     shown.map(|(name, value)| name.len() + value.len()).sum()

@@ -64,3 +64,13 @@ pub fn unwrap<'a, T: Deserialize<'a>>(
 pub(crate) fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
 }
+
+/// A [wrapped](wrap) value as text, for metadata.
+pub fn to_hex(version: u8, value: &impl Serialize) -> String {
+    wrap(version, value).iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+pub fn from_hex(text: &str) -> Option<Vec<u8>> {
+    let byte = |at: usize| u8::from_str_radix(text.get(at..at + 2)?, 16).ok();
+    (0..text.len()).step_by(2).map(byte).collect()
+}

@@ -11,6 +11,7 @@ pub mod codec;
 pub mod compacted;
 mod compat;
 pub mod compression;
+pub mod condition;
 pub mod cut;
 pub mod deep;
 pub mod digests;

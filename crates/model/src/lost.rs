@@ -85,6 +85,8 @@ pub enum Group {
     Displaced(OrderKey),
     /// What the change with this key left of the path, outside its container's zone.
     Misplaced(OrderKey),
+    /// The put with this key and a [condition](crate::condition), which lost to another site's that had not seen it.
+    Beaten(OrderKey),
 }
 
 /// Takes a group off the list, unless it has writes after `through`.

@@ -1,14 +1,15 @@
 //! A [`Change`] as lanes and the index store it: encoded, and after a mark if it gives bytes to an open file,
-//! is a put that expects a [vacant] path, or is a write by path that leaves a hard link whole.
+//! is a put that expects a [vacant] path or has a [`Condition`], or is a write by path that leaves a hard link whole.
 //!
 //! Releases before 0.9.0 wrote no marks, and freed the bytes of void writes. A site that sought those would fail its flushes.
 //! Before 0.14.0 a write by path made its name a file of its own.
 
 use crate::change::{Amendment, Verb};
 use crate::codec::{self, Damaged};
+use crate::condition::Condition;
 use crate::history::seen::Outlook;
 use crate::lost::vacant;
-use crate::{Change, OrderKey};
+use crate::{Change, Meta, OrderKey};
 
 /// No encoded change starts with it.
 const MARK: u8 = 0x7f;
@@ -61,7 +62,7 @@ pub fn encode_into(change: &Change, out: &mut Vec<u8>) {
     let is_marked = match change {
         Change::ToFile { .. } => !change.pieces().is_empty(),
         Change::Put { attrs, .. } | Change::PutInParts { attrs, .. } | Change::PutAndResend { attrs, .. } => {
-            vacant::find(&attrs.meta).is_some()
+            vacant::find(&attrs.meta).is_some() || Condition::of(&attrs.meta).is_some()
         }
         Change::Append { .. } | Change::WriteAt { .. } | Change::Truncate { .. } => true,
         _ => false,
@@ -92,6 +93,15 @@ pub fn split(stored: &[u8]) -> (&[u8], &[u8]) {
 
 pub fn is_marked(stored: &[u8]) -> bool {
     rest(stored).first() == Some(&MARK)
+}
+
+/// The hidden metadata of a put with a mark. No other record is decoded.
+pub fn meta_of_marked_put(stored: &[u8]) -> Option<Meta> {
+    match (is_marked(stored) && Verb::of(stored)? == Verb::Put).then(|| decode(stored).ok())??.split_file().0
+    {
+        Change::Put { attrs, .. } => Some(attrs.meta),
+        _ => None,
+    }
 }
 
 pub fn decode(stored: &[u8]) -> Result<Change, Damaged> {

@@ -223,15 +223,14 @@ impl Relisting {
 }
 
 fn to_text(value: &impl Serialize) -> String {
-    codec::wrap(VERSION, value).iter().map(|byte| format!("{byte:02x}")).collect()
+    codec::to_hex(VERSION, value)
 }
 
 fn from_text<T: DeserializeOwned>(text: &str, older: fn(&[u8]) -> Option<T>) -> Option<T> {
     if text.len() > STORED_BYTES {
         return None;
     }
-    let byte = |at: usize| u8::from_str_radix(text.get(at..at + 2)?, 16).ok();
-    let bytes: Vec<_> = (0..text.len()).step_by(2).map(byte).collect::<Option<_>>()?;
+    let bytes = codec::from_hex(text)?;
     codec::unwrap(VERSION, &bytes, "a file's ties").ok().or_else(|| older(&bytes))
 }
 

@@ -53,6 +53,7 @@ fn path_of(request: &Request) -> Option<&Path> {
         Request::Call { call: Call::Read { read, .. } | Call::ReadEarly { read, .. }, .. } => match read {
             Read::Stat(paths) | Read::EntryTimes(paths) | Read::Get { paths, .. } => paths.first(),
             Read::Layout(path)
+            | Read::Seen(path)
             | Read::PlainLayout { from: path, .. }
             | Read::MoreLayout { path, .. }
             | Read::Pieces { path, .. }

@@ -111,6 +111,10 @@ impl Target {
                 .await;
         }
         let attrs = if let Occupant::Narrow = occupant { place.narrow(attrs) } else { attrs };
+        let attrs = match self.has_condition(occupant) {
+            true => self.session.latest().condition_for(place.stat.as_ref()).await?.bind(attrs),
+            false => attrs,
+        };
         staged.commit(&place.path, Write::Put(attrs)).await?.await
     }
 

@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
-use plait_client::{Attrs, Bytes, Download, Hold, Kind, Last, Path, Pending, Reader, Stat, Upload, Write};
+use plait_client::{
+    Attrs, Bytes, Condition, Download, Hold, Kind, Last, Path, Pending, Reader, Stat, Upload, Write,
+};
 use plait_model::access::Right;
 use plait_model::path::ancestors;
 use plait_model::{Change, Container, OrderKey, limits};
@@ -104,24 +106,48 @@ pub fn hold_for(key: &Key, conditions: &Conditions) -> (Path, Hold) {
     (key.path.clone(), if conditions.bind_writes() { Hold::Exclusive } else { plain })
 }
 
-/// The record that a put of `key` replaces, if the put may be made.
+/// What a put replaces.
+pub struct Replaced {
+    pub record: Option<Stat>,
+    /// If the put depends on that, and so must replace nothing else.
+    pub condition: Option<Condition>,
+}
+
+impl Replaced {
+    pub fn bind(&self, attrs: Attrs) -> Attrs {
+        match &self.condition {
+            Some(condition) => condition.bind(attrs),
+            None => attrs,
+        }
+    }
+}
+
+/// What a put of `key` replaces, if the put may be made.
 pub async fn admit_put(
     view: &Reader,
     seen: &Seen,
     (key, conditions): (&Key, &Conditions),
-) -> Result<Option<Stat>> {
-    let replaced = replaced_by(seen, key)?;
+) -> Result<Replaced> {
+    let (record, mut condition) = (replaced_by(seen, key)?.cloned(), None);
     if conditions.bind_writes() {
-        conditions.check(Box::pin(find(view, key)).await?.as_ref())?;
+        let seen = async {
+            match record {
+                Some(_) => Ok(view.seen(&key.path).await?.1),
+                None => Ok(Condition::default()),
+            }
+        };
+        let (object, seen) = Box::pin(futures::future::try_join(find(view, key), seen)).await?;
+        conditions.check(object.as_ref())?;
         // A link that leads nowhere is no object, and may be a program's lock.
         ensure!(
-            replaced.is_none() || !conditions.wants_vacancy(),
+            record.is_none() || !conditions.wants_vacancy(),
             PreconditionFailed,
             "{:?} is taken",
             key.path
         );
+        condition = Some(seen);
     }
-    Ok(replaced.cloned())
+    Ok(Replaced { record, condition })
 }
 
 /// Queues the put of `upload`. That of a folder spares an object of the same name that another site has put meanwhile.
@@ -130,16 +156,14 @@ pub async fn start_put(
     upload: Upload,
     key: &Key,
     attrs: Attrs,
-    replaced: Option<Stat>,
+    replaced: Replaced,
 ) -> plait_client::Result<Pending> {
     match key.is_dir {
         true => {
-            writer
-                .session
-                .start_change(&key.path, Change::set_dir(attrs, replaced.as_ref().map(|old| &old.meta)))
-                .await
+            let change = Change::set_dir(attrs, replaced.record.as_ref().map(|old| &old.meta));
+            writer.session.start_change(&key.path, change).await
         }
-        false => upload.commit(&key.path, Write::Put(attrs)).await,
+        false => upload.commit(&key.path, Write::Put(replaced.bind(attrs))).await,
     }
 }
 
@@ -231,12 +255,12 @@ impl<'a> Bucket<'a> {
         }
     }
 
-    /// Makes the put that `start` queues, if the conditions hold. That is given the record which it replaces.
+    /// Makes the put that `start` queues, if the conditions hold. That is given what it replaces.
     pub async fn put<F: Future<Output = plait_client::Result<Pending>>>(
         &self,
         writer: &WriteSession,
         target @ (key, conditions): (&Key, &Conditions),
-        start: impl FnOnce(Option<Stat>) -> F,
+        start: impl FnOnce(Replaced) -> F,
     ) -> Result<OrderKey> {
         let admit = |view, seen| async move { admit_put(&view, &seen, target).await };
         self.change(writer, key, &[hold_for(key, conditions)], admit, |old| written(start(old))).await

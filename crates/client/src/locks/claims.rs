@@ -340,10 +340,11 @@ impl Session {
     }
 
     /// Like [`Self::put_with`], but of all sessions of the site that create a path at once, only one succeeds.
+    /// It replaces no write that it has not seen.
     pub async fn create(&self, path: impl AsRef<[u8]>, data: impl Into<Bytes>, attrs: Attrs) -> Result<()> {
         self.port().drain(self.1.timeout).await?;
         let claim = self.claim(&path).await?;
-        self.put_with(path, data, attrs).await?;
+        self.put_with(path, data, crate::Condition::default().bind(attrs)).await?;
         claim.finish().await
     }
 }

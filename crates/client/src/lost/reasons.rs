@@ -12,6 +12,7 @@ const STUCK_S: f64 = 2.0;
 const VOID: &str = "its file was replaced, rewritten, deleted or renamed while it was open";
 const PARTIAL: &str = "some of its bytes were declared lost, and the copy has the rest";
 const DISPLACED: &str = "a directory was renamed or copied onto its own at that moment, with a file of the same name, or another site made a database there";
+const BEATEN: &str = "another site made a conditional write of the same file at that moment, which won";
 const REVOKED: &str = "withheld, because its credentials were revoked: it may be the work of an intruder";
 const STRANDED: &str = "held back, because it follows writes that were lost with their site";
 const DROPPED: &str = "dropped with a rename or a copy that came late, and may never have been acknowledged";
@@ -66,6 +67,7 @@ impl Reasons {
             Group::Unsaved => vec![hidden.unsaved.as_ref()?.1.clone()],
             Group::Void { .. } => vec![VOID.into()],
             Group::Partial(_) => vec![PARTIAL.into()],
+            Group::Beaten(_) => vec![BEATEN.into()],
             Group::Displaced(_) => vec![DISPLACED.into()],
             Group::Held { .. } | Group::Misplaced(_) => Vec::new(),
         };

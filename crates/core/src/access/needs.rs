@@ -93,6 +93,7 @@ fn of_read(read: &Read) -> Need {
         | Read::Lost(_)
         | Read::History(_)
         | Read::SizeAfter { .. }
+        | Read::Seen(_)
         | Read::Writes { .. }
         | Read::Whereabouts { .. }
         | Read::Lifespan { .. }

@@ -56,6 +56,8 @@ fn exists(
             let position = key::parse_record(row)?.1;
             let counts = key::partner(row).into_iter().chain([position]).all(|it| reader.sight.has(it));
             let verb = Verb::as_stored(&value[1..]).filter(|it| *it == Verb::DeleteFile).unwrap_or(verb);
+            // Such a put too may have missed what decides.
+            let verb = if record::condition(value).is_some() { Verb::MovedAway } else { verb };
             latest = latest.or(counts.then_some(verb));
             each.iter_mut().for_each(|each| each(position));
             if latest.is_some() && each.is_none() {

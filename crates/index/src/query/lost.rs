@@ -1,6 +1,7 @@
 //! Lists and reads the writes that are stored and do not show. It goes by the records alone, so a write that is held
 //! back is never applied to a file.
 
+mod beaten;
 mod copy;
 mod displaced;
 mod first;
@@ -65,6 +66,7 @@ pub fn answer(
                 _ => {
                     let mut groups = match group {
                         Group::Held { .. } => held::groups(now, &gaps.iter().cloned().collect(), &name)?,
+                        Group::Beaten(_) => beaten::groups(now, &name)?,
                         Group::Displaced(_) => displaced::groups(now, &name)?,
                         _ => void::groups(now, &name)?,
                     };
@@ -114,11 +116,12 @@ fn add(
     cursor: &mut Cursor,
 ) -> Result<()> {
     let (mut may_be_held, mut may_be_void) = (false, !now.sight.lost.is_empty());
-    let (mut is_under_vacant, mut may_be_displaced) = (false, false);
+    let (mut is_under_vacant, mut may_be_displaced, mut conditions) = (false, false, 0);
     while let Some((row, value)) = cursor.row().filter(|(row, _)| key::name_of(row) == name) {
         if key::is_record(row) {
             may_be_held |= held::is_held(&now.sight.view.cut, key::parse_record(row)?.1);
             may_be_void |= matches!(record::verb(value), Some(Verb::ToFile { .. }));
+            conditions += usize::from(record::condition(value).is_some());
             may_be_displaced |= is_under_vacant;
             is_under_vacant |= value.get(1..).is_some_and(expects_vacancy);
             pager.looked(&[]);
@@ -131,6 +134,9 @@ fn add(
     }
     if may_be_displaced {
         groups.append(&mut displaced::groups(now, name)?);
+    }
+    if conditions > 1 {
+        groups.append(&mut beaten::groups(now, name)?);
     }
     if groups.is_empty() {
         return Ok(());

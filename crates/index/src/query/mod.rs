@@ -134,6 +134,13 @@ pub fn answer(
                 Found::Writes(writes::latest(now, &name, most, with_base, &mut decided_by)?.map(Box::new))
             }
             Query::Unforwarded => Found::Unforwarded(backlog.list(now)?),
+            Query::Seen(path) => {
+                let name = key::name(container, path.as_bytes());
+                let version = now.version(&name)?;
+                decided_by.extend(&version.positions);
+                let stat = version.state.inode.clone().map(|inode| inode.into_stat(path.clone()).into());
+                Found::Seen(stat, now.condition(&name, &version)?)
+            }
             Query::Whereabouts { path, born } => {
                 let name = key::name(container, path.as_bytes());
                 Found::Whereabouts(whereabouts::find(now, &name, *born, &mut decided_by)?)

@@ -165,7 +165,9 @@ impl<'a> Notes<'a> {
             || self.is_forwarded(name, born, has_offset, last)?
         {
             return Ok(false);
-        } else if has_record(now, name, &[Verb::Put, Verb::Delete], born..last, decided_by)? {
+        } else if has_record(now, name, &[Verb::Put, Verb::Delete], born..last, decided_by)?
+            && !now.version(name)?.base.as_ref().is_some_and(|base| born < base.key && base.admits(born))
+        {
             return Ok(true);
         } else if has_offset && let Some(end) = self.ends(name, born)?.emptyings(born, last).next() {
             decided_by.push(end.position);

@@ -3,15 +3,18 @@
 use std::ops::Range;
 
 use plait_model::archived::Expiry;
+use plait_model::lost::Group;
 use plait_model::{Block, Position, Ranges, Retained, View};
 use serde::{Deserialize, Serialize};
 
 use super::past::Past;
 use super::{Inquiry, dropped};
 use crate::absent::Absent;
+use crate::dismissals::Dismissed;
 use crate::error::Result;
 use crate::partial;
-use crate::record::{Record, Sight};
+use crate::record::{self, Record, Sight};
+use crate::rivals::{Rivals, Standing};
 use crate::verdict::Judge;
 use crate::void_writes::VoidWrites;
 
@@ -40,6 +43,7 @@ pub struct Sorter<'a> {
     present: Judge<'a>,
     past: Past<'a>,
     void_writes: VoidWrites<'a>,
+    rivals: Rivals,
     /// Of the last record: whether a view may apply it, and whether it is kept as a void or dropped write.
     counts: bool,
     is_void: bool,
@@ -61,6 +65,7 @@ impl<'a> Sorter<'a> {
             past: Past::new(inquiry.history, bare, inquiry.absent()),
             is_past: false,
             void_writes,
+            rivals: Rivals::default(),
             counts: false,
             is_void: false,
         }
@@ -81,7 +86,15 @@ impl<'a> Sorter<'a> {
         let is_void = self.void_writes.keeps(name, record)? && !is_abandoned;
         self.is_void = (is_void && record.is_kept_if_void)
             || (is_abandoned && dropped::is_listed(self.inquiry, name, record, position)?);
-        let Inquiry { table, lost, .. } = *self.inquiry;
+        let Inquiry { table, lost, retained, .. } = *self.inquiry;
+        let standing = self
+            .rivals
+            .pass(table, name, record, |at| self.inquiry.may_show(at) && !record::is_lost(lost, at))?;
+        if standing == Standing::Loser {
+            let dismissed =
+                Dismissed::at(table, name, |at| retained.floor.contains(at) && !record::is_lost(lost, at))?;
+            self.is_void |= !dismissed.has(Group::Beaten(record.key), record.key.time);
+        }
         self.survivors = partial::survivors(
             table,
             name,
@@ -93,6 +106,7 @@ impl<'a> Sorter<'a> {
             || !self.survivors.is_empty()
             || self.is_past
             || is_void
+            || standing != Standing::Uncontested
             || self.void_writes.rests_on(record);
         if stays {
             self.void_writes.keep_beginning_of(record);

@@ -1,5 +1,6 @@
 //! Tests through the replica's interface. They live in the crate so that they can shrink its limits.
 
+mod conditions;
 mod deep_paths;
 mod digests;
 mod disk;

@@ -1,7 +1,8 @@
-//! Notes the paths where a put that expected a [vacant](plait_model::lost::vacant) path may have replaced a file, so that the
+//! Notes the paths where a put that expected a [vacant] path may have replaced a file, so that the
 //! status need not search for them. The put and the file's first write arrive in either order.
 
 use plait_model::change::Verb;
+use plait_model::lost::vacant;
 use plait_model::{OrderKey, Position, stored};
 
 use crate::ends::rows_above;
@@ -13,7 +14,7 @@ use crate::{key, record};
 pub const NOTE: &[u8] = &[0xff];
 
 pub fn expects_vacancy(stored: &[u8]) -> bool {
-    stored::is_marked(stored) && Verb::of(stored) == Some(Verb::Put)
+    stored::meta_of_marked_put(stored).is_some_and(|meta| vacant::find(&meta).is_some())
 }
 
 /// Takes a write by path that is in the table now.

@@ -6,6 +6,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use plait_model::access::{Allowance, KeyId, Policy, Quota, SessionKey, Shown, Usage, Voucher};
 use plait_model::change::Payload;
+use plait_model::condition::Condition;
 use plait_model::cut::EVERY_LOG;
 use plait_model::history::{AsOf, HistoryQuery, Steps};
 use plait_model::late::{Fate, Fills};
@@ -303,6 +304,8 @@ pub enum Read {
     },
     /// Some files of any container whose late writes wait to be forwarded.
     Unforwarded,
+    /// The record at the path, and the condition of a put that is to replace only that.
+    Seen(Path),
     /// Of the file that began at `born`.
     Whereabouts {
         path: Path,
@@ -566,5 +569,6 @@ pub enum Value {
     Authors(Vec<Option<String>>),
     Writes(Option<Box<Writes>>),
     Whereabouts(Whereabouts),
+    Seen(Option<Box<Stat>>, Condition),
     Unforwarded(Vec<Unforwarded>),
 }

@@ -119,7 +119,7 @@ impl Completion {
         let parts = select(&self.listed, &mut stored)?;
         let digests = self.digests(&upload, &parts)?;
         let replaced = admit_put(&view, &seen, (&self.key, &self.conditions)).await?;
-        let mut attrs = digests.attrs(Kind::File, upload.meta, replaced.as_ref());
+        let mut attrs = digests.attrs(Kind::File, upload.meta, replaced.record.as_ref());
         for source in parts.iter().filter_map(|part| part.digests.source_mode) {
             attrs.mode =
                 Some(plait_model::mode::narrow(attrs.mode.unwrap_or(Kind::File.default_mode()), source));
@@ -130,7 +130,7 @@ impl Completion {
         let whole = whole.ok_or_else(|| error!(EntityTooLarge, "an object may have about 250 GiB"))?;
         let unused: Vec<_> =
             stored.into_values().map(|part| part.stat.path).chain([self.id.record()]).collect();
-        whole.rename(&writer.session, &self.key.path, attrs, unused).await?.await?;
+        whole.rename(&writer.session, &self.key.path, replaced.bind(attrs), unused).await?.await?;
         Ok(digests)
     }
 }

@@ -11,7 +11,7 @@ use s3s::dto::{CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopySource, 
 use s3s::{S3Request, S3Response};
 
 use super::{flush_if_asked, reply};
-use crate::bucket::{self, Bucket, admit_put, start_put};
+use crate::bucket::{self, Bucket, Replaced, admit_put, start_put};
 use crate::checksum::{Algorithm, Checksum, with_checksum};
 use crate::conditions::Conditions;
 use crate::error::{Result, ensure, error};
@@ -129,15 +129,10 @@ impl Ready {
         Attrs { mode: narrowed.or(attrs.mode), ..attrs }
     }
 
-    async fn start(
-        self,
-        writer: &WriteSession,
-        key: &Key,
-        old: Option<Stat>,
-    ) -> plait_client::Result<Pending> {
-        let attrs = self.attrs(old.as_ref());
+    async fn start(self, writer: &WriteSession, key: &Key, old: Replaced) -> plait_client::Result<Pending> {
+        let attrs = self.attrs(old.record.as_ref());
         match self.bytes {
-            Either::Left(shared) => shared.copy(&writer.session, &key.path, attrs).await,
+            Either::Left(shared) => shared.copy(&writer.session, &key.path, old.bind(attrs)).await,
             Either::Right(upload) => start_put(writer, upload, key, attrs, old).await,
         }
     }
@@ -170,8 +165,12 @@ pub async fn copy(
         // It would bring the old bytes back over another's put, so it reads them again under its claim.
         let hold = if conditions.bind_writes() { Hold::Exclusive } else { Hold::Prompt };
         let admit = |view, seen| async move { admit_put(&view, &seen, target).await };
-        let put = |old: Option<Stat>| async move {
-            let source = Source::at(bucket, source.key, writer.session.view().await?, headers).await?;
+        let put = |mut old: Replaced| async move {
+            let view = writer.session.view().await?;
+            if old.condition.is_none() {
+                old.condition = Some(view.seen(&key.path).await?.1);
+            }
+            let source = Source::at(bucket, source.key, view, headers).await?;
             let ready = copy.prepare(source, writer).await?;
             Ok((ready.digests.clone(), bucket::written(ready.start(writer, key, old)).await?))
         };

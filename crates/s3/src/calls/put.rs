@@ -29,7 +29,7 @@ pub async fn put(
     let target = (&key, &Conditions::of(&headers));
     bucket
         .put(&writer, target, |old| {
-            start_put(&writer, upload, &key, digests.attrs(kind, meta, old.as_ref()), old)
+            start_put(&writer, upload, &key, digests.attrs(kind, meta, old.record.as_ref()), old)
         })
         .await?;
     flush_if_asked(&headers, &writer).await?;

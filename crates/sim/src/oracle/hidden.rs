@@ -92,7 +92,7 @@ impl Oracle {
             }
             Group::Partial(write) => write == key,
             // None has a write that never showed.
-            Group::Unsaved | Group::Displaced(_) | Group::Misplaced(_) => false,
+            Group::Unsaved | Group::Displaced(_) | Group::Beaten(_) | Group::Misplaced(_) => false,
         })
     }
 

@@ -320,6 +320,7 @@ impl Reading {
                 vec![self.owner(path, Query::Writes { path: path.clone(), most, with_base })]
             }
             Read::Unforwarded => self.everyone(Query::Unforwarded).collect(),
+            Read::Seen(path) => vec![self.owner(path, Query::Seen(path.clone()))],
             &Read::Whereabouts { ref path, born } => {
                 vec![self.owner(path, Query::Whereabouts { path: path.clone(), born })]
             }
@@ -397,11 +398,13 @@ impl Reading {
             Read::Fate { .. }
             | Read::AnyVoid { .. }
             | Read::SizeAfter { .. }
+            | Read::Seen(_)
             | Read::Writes { .. }
             | Read::Whereabouts { .. } => match found.flatten().next() {
                 Some(Found::Size(size)) => Value::Size(size),
                 Some(Found::Fate(fate)) => Value::Fate(fate),
                 Some(Found::AnyVoid(is_void)) => Value::AnyVoid(is_void),
+                Some(Found::Seen(stat, condition)) => Value::Seen(stat, condition),
                 Some(Found::Writes(writes)) => Value::Writes(writes),
                 Some(Found::Whereabouts(it)) => Value::Whereabouts(it),
                 _ => Value::Nothing,

@@ -22,7 +22,7 @@ pub fn first_of(now: Reader, container: &str, path: &Path, group: Group) -> Resu
         Group::Void { session, .. } | Group::Held { session, .. } => {
             (oldest(now, name, |key| key.session == session)?, false)
         }
-        Group::Partial(write) => (oldest(now, name, |key| key == write)?, false),
+        Group::Partial(write) | Group::Beaten(write) => (oldest(now, name, |key| key == write)?, false),
         Group::Displaced(_) => {
             let writes = displaced::groups(now, name)?.remove(&group);
             let first = writes.and_then(|writes| writes.0.iter().map(|write| write.key).min());
