@@ -1,10 +1,8 @@
 """In a partition each site creates one key and replaces another twice, always with a condition. After the heal both show
 the later site's bytes, and `plait lost` must have the other's last, also once the keys have been deleted."""
 
-import json
-
 from _s3 import body, client
-from rig import TMP, at, check, dev, run, up, verdict
+from rig import at, check, dev, up, verdict
 
 up("--s3", sites="arden,brisk")
 clients = {site: client(site) for site in ("arden", "brisk")}
@@ -32,9 +30,8 @@ check("the winners", shown == [b"commit of brisk", b"state 2 of brisk"] * 2, sho
 for key in ("commit", "state"):
     sessions[0].delete(key)
 show_everywhere()
-listed = [json.loads(line) for line in run("plait", "lost", "bkt", "--json").stdout.splitlines()]
-check("the reasons", len(listed) == 2 and all("conditional" in str(it) for it in listed), listed)
-run("plait", "lost", "bkt", "--copy-to", TMP / "copies")
-copies = sorted(it.read_bytes() for it in (TMP / "copies").rglob("*") if it.is_file())
+listed = list(sessions[0].lost())
+check("the reasons", len(listed) == 2 and all("conditional" in it.why for it in listed), listed)
+copies = sorted(map(sessions[0].get_lost, listed))
 check("the copies", copies == [b"commit of arden", b"state 2 of arden"], copies)
 verdict("one winner, and the loser's bytes in plait lost")
