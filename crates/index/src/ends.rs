@@ -4,7 +4,7 @@
 
 use plait_model::change::{Amends, Verb};
 use plait_model::condition::Condition;
-use plait_model::incarnation::{Incarnation, Write};
+use plait_model::incarnation::{Incarnation, Write, are_aliases};
 use plait_model::{Change, OrderKey, Position, SessionId};
 
 use crate::error::Result;
@@ -29,6 +29,8 @@ pub struct End {
     pub key: OrderKey,
     pub position: Position,
     how: Ending,
+    /// It is a put that replaces only what it has seen.
+    pub has_condition: bool,
 }
 
 #[derive(Clone)]
@@ -45,8 +47,10 @@ enum Ending {
 
 impl End {
     pub fn of(key: OrderKey, position: Position, value: &[u8]) -> Option<Self> {
+        let condition = record::condition(value);
+        let has_condition = condition.is_some();
         let how = match record::verb(value)? {
-            Verb::Put if let Some(Condition { mut seen, follows }) = record::condition(value) => {
+            Verb::Put if let Some(Condition { mut seen, follows }) = condition => {
                 seen.seen.extend(follows);
                 Ending::Moved(Mask::of(key, &seen))
             }
@@ -59,7 +63,7 @@ impl End {
             }
             _ => return None,
         };
-        Some(Self { key, position, how })
+        Some(Self { key, position, how, has_condition })
     }
 
     /// Whether it takes the file from its path, and does not only empty it.
@@ -173,7 +177,13 @@ impl Ends {
     /// Those that make the change at `write` void, which names `born`.
     pub fn causes(&self, born: OrderKey, has_offset: bool, write: OrderKey) -> impl Iterator<Item = &End> {
         let emptyings = has_offset.then(|| self.emptyings(born, write)).into_iter().flatten();
-        self.ends.iter().filter(move |end| end.voids(born, write)).chain(emptyings)
+        // A put with a condition beats the earlier ones, also if it has not seen them.
+        let may_be_beaten = self.ends.iter().any(|end| end.has_condition && are_aliases(end.key, born));
+        let beats = move |end: &End| {
+            let has_seen = matches!(&end.how, Ending::Moved(mask) if mask.hides(write));
+            may_be_beaten && end.has_condition && end.key > born && !has_seen
+        };
+        self.ends.iter().filter(move |end| end.voids(born, write) || beats(end)).chain(emptyings)
     }
 
     /// The rewrites and truncations that make a write at an offset void, down to the last that would admit it.

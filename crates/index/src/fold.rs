@@ -229,6 +229,11 @@ impl Inode {
         }
     }
 
+    /// Writers who name this put, or something else before it than the file's own beginning, have another file.
+    pub fn outlast(&mut self, put: OrderKey) {
+        self.taken = self.taken.max(Some(put).filter(|&put| put > self.born));
+    }
+
     /// Counts an operation that may have changed the bytes.
     pub fn note(&mut self, key: OrderKey) {
         self.digest = digest(self.digest, key);

@@ -267,6 +267,12 @@ pub fn has_record(
     has_record_that(reader, name, counts, keys, decided_by)
 }
 
+/// Whether the view has a put with a condition at or above this key.
+pub fn has_condition(reader: Reader, name: &[u8], from: OrderKey) -> Result<bool> {
+    let keys = crate::resent::before(from)..NEVER;
+    has_record_that(reader, name, |value| record::condition(value).is_some(), keys, &mut Vec::new())
+}
+
 fn has_record_that(
     reader: Reader,
     name: &[u8],

@@ -178,6 +178,11 @@ impl Version {
             .inode
             .iter_mut()
             .for_each(|inode| inode.begin(record.key, record.mode, &self.mask, undone));
+        if let Some((inode, beaten)) =
+            self.state.inode.as_mut().zip(self.base.as_ref().filter(|it| !it.applies))
+        {
+            inode.outlast(beaten.key);
+        }
         self.positions.extend(record.positions());
         self.records += 1;
         self.tail.push(record);

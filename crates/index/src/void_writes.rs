@@ -139,7 +139,9 @@ impl<'a> VoidWrites<'a> {
             born
         } else if let Some(&reset) = reset {
             reset
-        } else if !absent.is_empty() && !record::has_beginning(table, name, born, absent, |_| true)?.0 {
+        } else if (!absent.is_empty() && !record::has_beginning(table, name, born, absent, |_| true)?.0)
+            || ends.causes(born, false, write).any(|end| end.has_condition)
+        {
             born
         } else if let Some(rename) = ends.causes(born, false, write).find(|end| end.key < write) {
             // The put or the rewrite that it took along may be pruned.

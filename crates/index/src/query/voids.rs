@@ -165,11 +165,19 @@ impl<'a> Notes<'a> {
             || self.is_forwarded(name, born, has_offset, last)?
         {
             return Ok(false);
-        } else if has_record(now, name, &[Verb::Put, Verb::Delete], born..last, decided_by)?
-            && !now.version(name)?.base.as_ref().is_some_and(|base| born < base.key && base.admits(born))
+        } else if late::has_condition(now, name, born)?
+            && let version = now.version(name)?
+            && let Some(base) =
+                version.base.as_ref().filter(|base| born <= base.key && Some(last) > version.floor)
         {
+            decided_by.extend(&version.positions);
+            if !base.admits(born) {
+                return Ok(!version.mask.hides(last));
+            }
+        } else if has_record(now, name, &[Verb::Put, Verb::Delete], born..last, decided_by)? {
             return Ok(true);
-        } else if has_offset && let Some(end) = self.ends(name, born)?.emptyings(born, last).next() {
+        }
+        if has_offset && let Some(end) = self.ends(name, born)?.emptyings(born, last).next() {
             decided_by.push(end.position);
             return Ok(true);
         }

@@ -172,6 +172,18 @@ fn a_write_through_an_open_file_lands_only_in_the_file_that_it_names() {
     sites.swap(0, 2);
     sites.write(0, 3, append(300, 4).to_file(key(2, 0)));
     assert_eq!(sites.heal(), Some(vec![1]));
+    assert!(is_void(&sites, key(2, 0), key(3, 0)));
+    assert!(!sites.at(0).file("f", Detail::Stat).0.unwrap().stat.lineage.continues(key(2, 0)));
+
+    // Another site's creation has beaten its own, and its bytes outlast the next put.
+    let mut sites = Sites::new();
+    sites.swap(1, 1);
+    sites.write(1, 2, append(200, 4).to_file(key(1, 1)));
+    sites.swap(0, 3);
+    assert_eq!(sites.heal(), Some(vec![3]));
+    sites.write(0, 4, put(bytes(4)));
+    assert_eq!((sites.heal(), sites.lost().len(), sites.prune()), (Some(vec![4]), 2, vec![1, 2, 4]));
+    assert!(is_void(&sites, key(1, 1), key(2, 1)));
 
     // Its file has been replaced, and its bytes are kept.
     let mut sites = Sites::new();
