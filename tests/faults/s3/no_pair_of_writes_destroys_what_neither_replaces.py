@@ -42,7 +42,68 @@ KINDS = {
     "rmdir and put": ("dir",),
 }
 GIVE_BYTES = {"replace", "append", "create", "replace old", "rmdir and put"}
-PUT_EXCLUSIVE_OPEN = "create: mount"
+# Of two sites' such calls one wins, and `plait lost` must have the other's bytes.
+PUT_AFTER_A_LOOK = {"create", "replace old", "set metadata"}
+
+
+def command(*args):
+    if (done := run("plait", *args)).returncode:
+        raise OSError(done.stderr)
+
+
+def write(file, data):
+    with file:
+        file.write(data)
+
+
+def complete(s3, key, data):
+    upload = {**key, "UploadId": s3.create_multipart_upload(**key)["UploadId"]}
+    parts = [{"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1, Body=data)["ETag"]}]
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+
+
+def exclusively(path, flags):
+    return os.open(path, flags | os.O_EXCL)
+
+
+CALLS = {
+    ("replace", "S3"): lambda c: c.s3.put_object(**c.key, Body=c.data),
+    ("replace", "S3 parts"): lambda c: complete(c.s3, c.key, c.data),
+    ("replace", "S3 copy"): lambda c: c.s3.copy_object(**c.key, CopySource=f"bkt/{c.spare}"),
+    ("replace", "Python"): lambda c: c.session.put(c.name, c.data),
+    ("replace", "Python rename"): lambda c: c.session.rename(c.spare, c.name),
+    ("replace", "fsspec"): lambda c: c.fs.pipe(c.url, c.data),
+    ("replace", "command"): lambda c: command(*c.options, "put", c.local, c.url),
+    ("replace", "mount"): lambda c: os.rename(c.top / c.spare, c.path),
+    ("delete", "S3"): lambda c: c.s3.delete_object(**c.key),
+    ("delete", "Python"): lambda c: c.session.delete(c.name),
+    ("delete", "mount"): lambda c: os.unlink(c.path),
+    ("append", "Python"): lambda c: c.session.append(c.name, c.data),
+    ("append", "command"): lambda c: command(*c.options, "append", c.local, c.url),
+    ("append", "mount"): lambda c: write(open(c.path, "ab"), c.data),
+    ("create", "S3"): lambda c: c.s3.put_object(**c.key, Body=c.data, IfNoneMatch="*"),
+    ("create", "Python"): lambda c: c.session.create(c.name, c.data),
+    ("create", "fsspec"): lambda c: c.fs.pipe(c.url, c.data, mode="create"),
+    ("create", "mount"): lambda c: write(open(c.path, "ab", opener=exclusively), c.data),
+    ("replace old", "S3"): lambda c: c.s3.put_object(**c.key, Body=c.data, IfMatch=c.etag),
+    ("replace old", "fsspec"): lambda c: write(c.opened, c.data),
+    ("delete old", "S3"): lambda c: c.s3.delete_object(**c.key, IfMatch=c.etag),
+    ("set metadata", "S3"): lambda c: c.s3.copy_object(
+        **c.key, CopySource=c.url, MetadataDirective="REPLACE"
+    ),
+    ("mkdir", "S3"): lambda c: c.s3.put_object(**c.folder),
+    ("mkdir", "Python"): lambda c: c.session.mkdir(c.name),
+    ("mkdir", "fsspec"): lambda c: c.fs.mkdir(c.url),
+    ("mkdir", "command"): lambda c: command(*c.options, "cp", "-r", TMP / "empty", f"plait://{c.url}"),
+    ("mkdir", "mount"): lambda c: os.mkdir(c.path),
+    ("rmdir", "S3"): lambda c: c.s3.delete_object(**c.folder),
+    ("rmdir", "fsspec"): lambda c: c.fs.rmdir(c.url),
+    ("rmdir", "mount"): lambda c: os.rmdir(c.path),
+    ("rmdir and put", "Python"): lambda c: (c.session.delete(c.name), c.session.put(c.name, c.data)),
+}
+
+# The pairs that are known to lose bytes: any call of one list with any of the other, in either order.
+EXCLUSIVE_OPEN = "create: mount"
 ASK_NOBODY = "replace: Python, append: Python, append: mount, rmdir and put: Python"
 OTHER_WRITES = """replace: S3, replace: S3 parts, replace: S3 copy, replace: Python rename, replace: fsspec,
 replace: command, replace: mount, append: command, create: S3, create: Python, create: fsspec, create: mount,
@@ -167,13 +228,13 @@ with ThreadPoolExecutor(6) as pool:
         dev("heal")
     show_everywhere()
     contents = list(pool.map(lambda name: body(users[0].s3, name), trials))
-for write in setter.lost():
+for lost in setter.lost():
     if (
         MODE == "partition"
-        and write.path in trials
-        and {it[0] for it in trials[write.path][1:]} <= CONDITIONS
+        and lost.path in trials
+        and {it[0] for it in trials[lost.path][1:]} <= PUT_AFTER_A_LOOK
     ):
-        contents[list(trials).index(write.path)] += setter.get_lost(write)
+        contents[list(trials).index(lost.path)] += setter.get_lost(lost)
 
 losses, succeeded = [], set()
 for (state, *calls), outcome, content in zip(trials.values(), outcomes, contents, strict=True):
