@@ -1,6 +1,7 @@
 //! The put of a file whose bytes its writer has read elsewhere, and sends again.
 
 use plait_model::change::meta_bytes;
+use plait_model::condition::Condition;
 use plait_model::lost::vacant;
 use plait_model::{Attrs, Change, LaneId, Path, limits};
 use plait_protocol::Error;
@@ -12,7 +13,8 @@ use crate::{Pending, Result, Upload};
 
 impl Upload {
     /// Commits a put with all the metadata that a file can gather, which is more than one operation carries. If it
-    /// `expects_vacancy`, a file that it replaces all the same is [kept](vacant).
+    /// `expects_vacancy`, it replaces nothing. With more metadata than that, it has parts, and a file that
+    /// it replaces is [kept](vacant).
     pub async fn commit_replica(
         mut self,
         path: &Path,
@@ -25,7 +27,9 @@ impl Upload {
         }
         let mut whole = self.into_draft(path, |pieces| Change::Append { pieces }).await?;
         let pieces = whole.edits[0].change.pieces().to_vec();
-        if expects_vacancy {
+        if expects_vacancy && !is_long {
+            attrs = Condition::default().bind(attrs);
+        } else if expects_vacancy {
             // The last block has no place in a lane yet, so its checksum stands for it.
             let last = whole.payload.as_ref().map(|payload| payload.stored_at(LaneId(0), 0));
             vacant::insert(&mut attrs.meta, &[&pieces, last.as_slice()].concat());
