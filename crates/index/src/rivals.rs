@@ -1,7 +1,8 @@
 //! Finds the puts with a [condition](plait_model::condition) that have lost to one which had not seen them.
 //!
 //! Each such put names the one that it follows. A loser lies between a put and the one that this names, and no other
-//! names it. It stays with the put above it, whatever happens at the path later, and only a dismissal frees its bytes.
+//! names it. Both stay whatever happens at the path later, until the loser is dismissed. The winner keeps its bytes too,
+//! since it may pass for a loser once the puts above it are pruned.
 
 use std::collections::BTreeSet;
 
@@ -17,9 +18,10 @@ use crate::walk::{Fate, Walk};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Standing {
     Uncontested,
-    /// It has not seen the one below it.
-    Winner,
-    Loser,
+    /// Over the put with this key.
+    Winner(OrderKey),
+    /// And it may have beaten another.
+    Loser(Option<OrderKey>),
 }
 
 /// Takes records in the order of the table.
@@ -28,7 +30,7 @@ pub struct Rivals {
     name: Vec<u8>,
     /// The last put with a condition, and its standing, which its other copies share.
     last: Option<(OrderKey, Standing)>,
-    /// The next one, if that put has not seen it.
+    /// The next one, if that put has not seen it and none follows it.
     missed: Option<OrderKey>,
     /// What the puts so far follow, and the walk has not come to.
     followed: BTreeSet<OrderKey>,
@@ -51,12 +53,14 @@ impl Rivals {
         } else if let Some((_, standing)) = self.last.filter(|(key, _)| *key == record.key) {
             return Ok(standing);
         }
-        let is_loser = !self.followed.remove(&record.key) && self.missed == Some(record.key);
+        self.followed.remove(&record.key);
+        let is_loser = self.missed == Some(record.key);
         self.followed.extend(condition.follows);
-        self.missed = missed_by(table, name, record, counts)?;
+        self.missed =
+            missed_by(table, name, record, counts)?.filter(|missed| !self.followed.contains(missed));
         let standing = match (is_loser, self.missed) {
-            (true, _) => Standing::Loser,
-            (false, Some(_)) => Standing::Winner,
+            (true, missed) => Standing::Loser(missed),
+            (false, Some(missed)) => Standing::Winner(missed),
             (false, None) => Standing::Uncontested,
         };
         Ok(self.last.insert((record.key, standing)).1)

@@ -90,10 +90,14 @@ impl<'a> Sorter<'a> {
         let standing = self
             .rivals
             .pass(table, name, record, |at| self.inquiry.may_show(at) && !record::is_lost(lost, at))?;
-        if standing == Standing::Loser {
-            let dismissed =
-                Dismissed::at(table, name, |at| retained.floor.contains(at) && !record::is_lost(lost, at))?;
-            self.is_void |= !dismissed.has(Group::Beaten(record.key), record.key.time);
+        let losers = match standing {
+            Standing::Uncontested => [None, None],
+            Standing::Winner(loser) => [None, Some(loser)],
+            Standing::Loser(other) => [Some(record.key), other],
+        };
+        for loser in losers.into_iter().flatten() {
+            let counts = |at| retained.floor.contains(at) && !record::is_lost(lost, at);
+            self.is_void |= !Dismissed::at(table, name, counts)?.has(Group::Beaten(loser), loser.time);
         }
         self.survivors = partial::survivors(
             table,
@@ -106,7 +110,9 @@ impl<'a> Sorter<'a> {
             || !self.survivors.is_empty()
             || self.is_past
             || is_void
-            || standing != Standing::Uncontested
+            || (standing != Standing::Uncontested && self.is_void)
+            // What it has replaced may still have a row.
+            || matches!(standing, Standing::Loser(_))
             || self.void_writes.rests_on(record);
         if stays {
             self.void_writes.keep_beginning_of(record);

@@ -182,7 +182,7 @@ fn a_write_through_an_open_file_lands_only_in_the_file_that_it_names() {
     sites.swap(0, 3);
     assert_eq!(sites.heal(), Some(vec![3]));
     sites.write(0, 4, put(bytes(4)));
-    assert_eq!((sites.heal(), sites.lost().len(), sites.prune()), (Some(vec![4]), 2, vec![1, 2, 4]));
+    assert_eq!((sites.heal(), sites.lost().len(), sites.prune()), (Some(vec![4]), 2, vec![1, 2, 3, 4]));
     assert!(is_void(&sites, key(1, 1), key(2, 1)));
 
     // Its file has been replaced, and its bytes are kept.
@@ -204,7 +204,7 @@ fn the_last_of_a_losing_sites_puts_is_kept_until_it_is_dismissed() {
     assert_eq!((sites.heal(), sites.lost(), sites.prune()), (Some(vec![5]), vec![loser], vec![4, 5]));
     sites.swap(0, 6);
     sites.write(0, 7, put(bytes(7)));
-    assert_eq!((sites.heal(), sites.lost(), sites.prune()), (Some(vec![7]), vec![loser], vec![4, 7]));
+    assert_eq!((sites.heal(), sites.lost(), sites.prune()), (Some(vec![7]), vec![loser], vec![4, 5, 7]));
     sites.write(0, 8, Change::Dismiss(Dismissal { group: loser, through: 4 }.into()));
     assert_eq!((sites.heal(), sites.lost(), sites.prune()), (Some(vec![7]), Vec::new(), vec![7]));
 }

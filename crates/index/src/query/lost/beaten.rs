@@ -18,7 +18,7 @@ pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
     while let Some((row, value)) = cursor.row() {
         if let Some((mut record, position)) = Record::in_row(row, value)? {
             record.look_for(now.table, name, absent)?;
-            if rivals.pass(now.table, name, &record, |at| now.sight.has(at))? == Standing::Loser
+            if let Standing::Loser(_) = rivals.pass(now.table, name, &record, |at| now.sight.has(at))?
                 && survivors.last != Some(record.key)
                 && let Some(write) = Write::of(now.table, name, (&record, position), absent, |_, _| true)?
             {
