@@ -207,6 +207,9 @@ impl Reader<'_> {
 
     /// The condition of a put that is to replace the version and nothing else.
     pub fn condition(&self, name: &[u8], version: &Version) -> Result<Condition> {
+        if version.state.inode.is_none() {
+            return Ok(Condition::default());
+        }
         let (mut through, mut seen) = (version.floor.max(version.metadata_only_put), BTreeMap::new());
         let mut see = |key: OrderKey| {
             let last = seen.entry(key.session).or_insert(key);
