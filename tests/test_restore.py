@@ -61,7 +61,7 @@ def test_another_sites_unseen_file_is_kept(cluster, container):
     finally:
         cluster.dev("heal")
     arden.wait_for(brisk.token())
-    eventually(lambda: [arden.get_lost(it) for it in arden.lost()] == [b"new"])
+    assert (arden.get("calls"), list(arden.lost())) == (b"new", [])
     assert arden.history("calls")[-1].change == "put"
 
 
