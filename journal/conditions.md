@@ -30,8 +30,11 @@ The base with a mask, with three changes from the model's best.
 
 A creation needs no mask, and so no further read: whatever file lies below it, it has not seen. A replacement asks for its mask beside the look in S3, and after it in Python.
 
+A first version kept the row of each put that had beaten another for good. The random test in `crates/index/src/tests/conditions.rs` then listed one of those as a loser, with freed bytes, once the puts above it were pruned. So a winner stays only as long as its loser.
+
 ## What it does not cover
 
+- A mount's `O_EXCL` still makes an ordinary put. The index is ready for it. But a put with a condition loses the short look-up of a lone put, and the rename that reads no layout, and `cp`, `tar` and `mkstemp` create all their files so. That was not measured.
 - A rename of such a file takes all below its put. Otherwise a name that is created and renamed away again and again, as a lock file is, would never have a floor.
 - A directory's rename keeps displacing an unseen file into `plait lost`. As a condition, the *renamed* file would go under an unseen put, and be in no list.
 - An append through a file that was open when a condition replaced it is void, and listed.

@@ -46,6 +46,7 @@ These were weighed, and only the last was built.
 - **Lost bytes.** A put and its list are lost together. Otherwise the departure would be undone while the put stood.
 - **Old links.** A write by path used to part its name. A flag in the ties would have left old links that way for good, so new records carry a mark instead. It costs one byte for each plain append.
 - **Followers** keep their place by key, and a put can now precede writes with lower keys. The fold gives it a key below theirs.
+- **Busy names.** Sorting all from a resend's oldest write up to its own key made each catch-up overlap the last, so each folded all before it again. A test of five links beside a busy writer took 6 to 8 s instead of 1.1 s. A run now ends as soon as nothing later sorts into it.
 
 `crates/index/src/tests/resent.rs` plays the model's game on real replicas, with pruning, summaries and followers.
 
