@@ -7,6 +7,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [A change of name shares a lock on each directory above it](changes-of-name.md)
 - [A commit by rename costs packets](packets-of-a-commit.md)
 - [A commit by rename in a pipeline](pipelined-commits.md)
+- [A condition replaces only what it saw](conditions.md)
 - [A crowd at one path takes turns](crowds.md)
 - [A ctime follows a change's arrival](ctime.md)
 - [A directory's mtime is derived when it is read](directory-times.md)
@@ -27,6 +28,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [A site that cannot know its past waits](waiting-after-a-restart.md)
 - [A site that is behind adopts another's cut](adopting-cuts.md)
 - [A write must not take effect long after its job has gone](stale-writes.md)
+- [A write that has missed a link or a rename is sent again](resent-writes.md)
 - [Access: one guard, rights in certificates, and a policy that joins](access.md)
 - [An hour of restarts beside a dead node](an-hour-of-restarts.md)
 - [An open file is one incarnation of its path](open-files.md)
