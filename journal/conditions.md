@@ -30,6 +30,8 @@ The base with a mask, with three changes from the model's best.
 
 A creation needs no mask, and so no further read: whatever file lies below it, it has not seen. A replacement asks for its mask beside the look in S3, and after it in Python.
 
+At first an unseen delete with a lower key replaced a condition that had seen a file. But if another site had created the file anew after that delete, the condition beat the creation, the delete beat the condition, and no file was left. So no lower delete replaces one.
+
 A first version kept the row of each put that had beaten another for good. The random test in `crates/index/src/tests/conditions.rs` then listed one of those as a loser, with freed bytes, once the puts above it were pruned. So a winner stays only as long as its loser.
 
 ## What it does not cover

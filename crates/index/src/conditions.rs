@@ -5,9 +5,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use plait_model::OrderKey;
 use plait_model::condition::Condition;
 use plait_model::incarnation::{are_aliases, around};
-use plait_model::{Change, OrderKey};
 
 use crate::record::Record;
 
@@ -16,7 +16,7 @@ use crate::record::Record;
 pub struct Base {
     pub key: OrderKey,
     pub condition: Arc<Condition>,
-    /// Otherwise a put or a delete that it has not seen has replaced it.
+    /// Otherwise a put that it has not seen has replaced it.
     pub applies: bool,
     /// The records below it that apply.
     unseen: Arc<BTreeSet<OrderKey>>,
@@ -26,11 +26,6 @@ impl Base {
     pub fn of(record: &Record) -> Option<Self> {
         let condition = record.binding()?.clone();
         Some(Self { key: record.key, condition, applies: true, unseen: Arc::default() })
-    }
-
-    /// Whether a delete below it is the reason why it found no file, or at least leaves it true.
-    pub fn comes_after(&self, record: &Record) -> bool {
-        self.condition.expects_no_file() && record.change == Change::Delete
     }
 
     /// Takes a record below it that applies.

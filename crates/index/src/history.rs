@@ -118,7 +118,8 @@ impl Descent {
             } else if fate.is_gone() {
                 found.start.positions.extend(record.positions().filter(|_| fate == Fate::Beaten));
                 continue;
-            } else if found.start.base.as_ref().is_some_and(|base| base.comes_after(&record)) {
+            } else if found.start.base.is_some() && record.change == Change::Delete {
+                // A creation between the two may have seen it, so it replaces no put with a condition.
                 found.start.positions.extend(record.positions());
                 (walk.floor, walk.deleted) = (Some(key), deleted);
                 break;

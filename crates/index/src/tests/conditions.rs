@@ -118,8 +118,8 @@ fn an_unseen_write_applies_on_top_whatever_its_key() {
             (put(bytes(time)), Some(vec![time])),
             (append(100 * time, 4), Some(vec![6, time])),
             (write_at(time), Some(vec![6, time])),
-            (Change::Delete, None),
-            (Change::DeleteFile, None),
+            (Change::Delete, (time < 6).then(|| vec![6])),
+            (Change::DeleteFile, (time < 6).then(|| vec![6])),
         ];
         for (unseen, expected) in cases {
             let mut sites = Sites::new();
@@ -207,6 +207,17 @@ fn the_last_of_a_losing_sites_puts_is_kept_until_it_is_dismissed() {
     assert_eq!((sites.heal(), sites.lost(), sites.prune()), (Some(vec![7]), vec![loser], vec![4, 5, 7]));
     sites.write(0, 8, Change::Dismiss(Dismissal { group: loser, through: 4 }.into()));
     assert_eq!((sites.heal(), sites.lost(), sites.prune()), (Some(vec![7]), Vec::new(), vec![7]));
+}
+
+#[test]
+fn a_replacement_outlasts_another_sites_earlier_delete_and_creation() {
+    let mut sites = Sites::new();
+    sites.write(0, 1, put(bytes(1)));
+    sites.heal();
+    sites.write(1, 2, Change::DeleteFile);
+    sites.swap(1, 3);
+    sites.swap(0, 4);
+    assert_eq!((sites.heal(), sites.lost()), (Some(vec![4]), vec![Group::Beaten(key(3, 1))]));
 }
 
 #[test]
