@@ -165,8 +165,7 @@ impl Sites {
         let (from, _) = self.shown(site).choose(&mut self.rng).unwrap().clone();
         let to = format!("n{}", self.names.len());
         let mut changes = vec![(to.clone(), listing_put(&self.at(site), &from, 1000))];
-        // Other writes stay in their late files if a rename has taken a later one.
-        if from != "n0" && self.rng.random_ratio(2, 3) && self.only_appends {
+        if from != "n0" && self.rng.random_ratio(2, 3) {
             changes.push((from.clone(), departure(&self.at(site), &from, &to)));
         }
         let born = self.store(site, changes);
