@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use plait_model::access::Voucher;
 use plait_model::change::{Moved, MovedData, meta_bytes};
-use plait_model::late::{Departure, Target};
+use plait_model::late::{Departure, Target, Unlisted};
 use plait_model::lost::vacant;
 use plait_model::origin::Identity;
 use plait_model::query::{Detail, File, Stat};
@@ -92,6 +92,9 @@ impl Relocation {
     }
 }
 
+/// A change, and the vouchers for its pieces.
+type Vouched = (Change, Vec<Voucher>);
+
 /// It fixes the view, and is all that a file needs.
 struct FirstRead {
     view: Reader,
@@ -154,10 +157,13 @@ impl Plan {
         if kind.lists_writes_of(&stat) && !is_one_put && moved.seen.len() <= parts::MOST_SEEN {
             listed = view.listing_put(&stat.path, attrs.clone()).await?;
         }
+        let changed = stat.last.filter(|&last| Some(last) != stat.lineage.born);
+        let bytes = listed.as_ref().map_or(changed.filter(|_| !is_one_put), |&(_, unlisted)| unlisted);
+        let listed = listed.map(|(put, _)| put);
         let named = listed.as_ref().map_or(&pieces[..], |(put, _)| put.pieces());
         let departures = (!kind.keeps_source())
             .then(|| parts::departures(&stat, moved, &MovedData::of(named, self.losses)));
-        let target = Target { path: to.clone(), born: None };
+        let target = Target { path: to.clone(), born: None, unlisted: Unlisted { bytes, attrs: changed } };
         let lead = |it: Change| if stat.kind == Kind::File { it.leading_to(target.clone()) } else { it };
         let mut departures: Vec<_> = departures.into_iter().flatten().map(lead).collect();
         let mut arrivals = listed.map_or_else(|| parts::arrivals(attrs, pieces, vouchers), |put| vec![put]);
@@ -303,14 +309,21 @@ impl Reader {
         }
     }
 
-    /// The put that lists the latest writes of the file at `path`, and its vouchers. `None` if that is too much for one record.
-    async fn listing_put(&self, path: &Path, mut attrs: Attrs) -> Result<Option<(Change, Vec<Voucher>)>> {
+    /// The put that lists the latest writes of the file at `path`, and [`Unlisted::bytes`]. `None` if that is too
+    /// much for one record.
+    async fn listing_put(
+        &self,
+        path: &Path,
+        mut attrs: Attrs,
+    ) -> Result<Option<(Vouched, Option<OrderKey>)>> {
         let writes = self.writes(path, resend::LISTED, true).await?.ok_or_else(unexpected)?;
         let mut ties = Ties::take(&mut attrs.meta);
         ties.history = Some(writes.history);
         ties.insert(&mut attrs.meta);
         let put = writes.put(attrs).filter(|put| put.check().is_ok());
-        Ok(put.map(|put| (writes.vouchers.of(&put), put)).map(|(vouchers, put)| (put, vouchers)))
+        Ok(put
+            .map(|put| (writes.vouchers.of(&put), put))
+            .map(|(vouchers, put)| ((put, vouchers), writes.unlisted)))
     }
 
     /// Adds the rest of a long file's layout to its start, which this fixed view gave.

@@ -12,7 +12,7 @@ use plait_model::late::{Departure, Fate, Target, Writes};
 use plait_model::lifespan::NEVER;
 use plait_model::resend::Resent;
 use plait_model::ties::Relisting;
-use plait_model::{Change, Moved, OrderKey, Path, Piece, Position, Time, codec, stored};
+use plait_model::{Change, Moved, OrderKey, Piece, Position, Time, codec, stored};
 use rustc_hash::FxHashMap;
 
 use crate::absent::Absent;
@@ -55,21 +55,15 @@ pub struct Rename {
     began: OrderKey,
     opening: OrderKey,
     pub position: Position,
-    /// Where the file goes on, and what a writer there names.
-    pub target: Option<(Path, OrderKey)>,
+    pub target: Option<Target>,
 }
 
 /// One record of a departure, and its target.
-type Part = (OrderKey, Position, Option<(Path, OrderKey)>, Departure);
+type Part = (OrderKey, Position, Option<Target>, Departure);
 
 fn part(key: OrderKey, position: Position, change: &[u8]) -> Option<Part> {
     let change = stored::decode(change).ok()?;
-    Some((
-        key,
-        position,
-        change.target(key).map(|(path, born)| (path.clone(), born)),
-        change.departure()?.clone(),
-    ))
+    Some((key, position, change.target(key), change.departure()?.clone()))
 }
 
 impl Rename {
@@ -342,8 +336,8 @@ impl Finder<'_> {
                 let mut row = key::departures(name);
                 key::push_record(&mut row, key, position);
                 let mut plain = Change::Departed(part.3.clone().into());
-                if let Some((path, born)) = part.2.clone() {
-                    plain = plain.leading_to(Target { path, born: Some(born) });
+                if let Some(target) = part.2.clone() {
+                    plain = plain.leading_to(target);
                 }
                 self.rows.push(&row, &[&[record::NO_CHANGE], &codec::encode(&plain)]);
                 parts.push(part);

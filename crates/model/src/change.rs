@@ -369,11 +369,11 @@ impl Change {
         }
     }
 
-    /// Where the file goes on and what a writer there names, if it is a departure with this key that says so.
-    pub fn target(&self, key: OrderKey) -> Option<(&crate::Path, OrderKey)> {
+    /// Where the file goes on, if it is a departure with this key that says so. The answer has a `born`.
+    pub fn target(&self, key: OrderKey) -> Option<Target> {
         let Change::DepartedTo { to, parts, .. } = self else { return None };
         let session = key.session.wrapping_sub(parts.map_or(0, |(part, _)| part.into()));
-        Some((&to.path, to.born.unwrap_or(OrderKey { session, ..key })))
+        Some(Target { born: to.born.or(Some(OrderKey { session, ..key })), ..Target::clone(to) })
     }
 
     pub fn resend(&self) -> Option<&Resend> {

@@ -32,6 +32,22 @@ pub struct Target {
     pub path: Path,
     /// What a writer there names, unless the same operation puts the file there.
     pub born: Option<OrderKey>,
+    pub unlisted: Unlisted,
+}
+
+/// No lower than the keys of the changes that a rename's put has and does not list. An earlier write would apply on top
+/// of those.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Unlisted {
+    pub bytes: Option<OrderKey>,
+    pub attrs: Option<OrderKey>,
+}
+
+impl Unlisted {
+    /// After both renames.
+    pub fn and(self, other: Self) -> Self {
+        Self { bytes: self.bytes.max(other.bytes), attrs: self.attrs.max(other.attrs) }
+    }
 }
 
 /// What has become of a file or a directory since it began.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::Voucher;
 use crate::byte_mask::ByteMask;
 use crate::change::{Amendment, MetaChanges};
+use crate::late::Unlisted;
 use crate::ties::History;
 use crate::{Change, Moved, OrderKey, Path, Piece, limits};
 
@@ -119,6 +120,15 @@ impl Resend {
         })
     }
 
+    /// Whether one of the writes could undo a later change, as no append can.
+    fn may_undo(&self, later: Unlisted) -> bool {
+        self.writes.iter().any(|&(key, ref effect, _)| match effect {
+            Effect::Append => false,
+            Effect::SetAttrs(_) => Some(key) < later.attrs,
+            _ => Some(key) < later.bytes,
+        })
+    }
+
     /// How many of the pieces belong to no write. `None` if there are too few.
     fn base_len(&self) -> Option<usize> {
         self.writes.iter().try_fold(self.pieces.len(), |left, &(.., len)| left.checked_sub(len as usize))
@@ -169,6 +179,8 @@ pub struct Writes {
     pub writes: Vec<Resent>,
     /// The base has more writes that could be listed.
     pub has_more: bool,
+    /// See [`Unlisted::bytes`]. The file's own put does not count: its departure has said what that lacks.
+    pub unlisted: Option<OrderKey>,
     pub vouchers: Vouchers,
 }
 
@@ -227,6 +239,7 @@ pub struct Whereabouts {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Forward {
     pub to: Arrival,
+    pub unlisted: Unlisted,
     pub late: Vec<LateFile>,
     pub vouchers: Vouchers,
 }
@@ -256,17 +269,23 @@ pub struct Arrival {
     pub is_rewritten: bool,
 }
 
+/// A path that a file has by now, and what the renames on its way there have not listed.
+type Place = (Arrival, Unlisted);
+
+fn may_have((arrival, unlisted): &Place, late: &LateFile) -> bool {
+    !(late.writes.may_undo(*unlisted) || (arrival.is_rewritten && late.writes.has_offset()))
+}
+
 impl Forward {
-    /// The one operation that moves the late writes to the `places` that the file has by now. Those at offsets stay
-    /// where someone else has begun the file anew.
-    fn operation(&self, places: &BTreeSet<Arrival>) -> Option<Operation> {
-        let may_have = |place: &Arrival, late: &LateFile| !(place.is_rewritten && late.writes.has_offset());
+    /// The one operation that moves the late writes to the `places` that the file has by now. A late file stays if it
+    /// could undo a later change, or has a write at an offset and someone else has begun the file anew.
+    fn operation(&self, places: &BTreeSet<Place>) -> Option<Operation> {
         let moving = self.late.iter().filter(|late| places.iter().any(|place| may_have(place, late)));
-        let resend = |place: &Arrival| {
+        let resend = |place @ (Arrival { path, born, .. }, _): &Place| {
             let own = self.late.iter().filter(|late| may_have(place, late));
             let writes: Resend = own.flat_map(|late| late.writes.iter()).collect();
             let amendment = (!writes.is_empty()).then_some(Amendment::Resend(writes))?;
-            Some((place.path.clone(), Change::ToFile { born: place.born, amendment }))
+            Some((path.clone(), Change::ToFile { born: *born, amendment }))
         };
         let mut changes: Vec<_> = places.iter().filter_map(resend).collect();
         let vouchers = changes.iter().flat_map(|(_, change)| self.vouchers.of(change)).collect();
@@ -310,28 +329,47 @@ impl Pursuit {
     }
 
     /// Where the file is that has come to `start`.
-    fn places_after(&self, start: &Arrival) -> BTreeSet<Arrival> {
-        let (mut places, mut met, mut ahead) = (BTreeSet::new(), BTreeSet::new(), vec![start.clone()]);
-        while let Some(at) = ahead.pop() {
-            let found = self.answers.get(&(at.path.clone(), at.born)).filter(|_| met.insert(at.clone()));
+    fn places_after(&self, start: Place) -> BTreeSet<Place> {
+        let (mut places, mut met, mut ahead) = (BTreeSet::new(), BTreeSet::new(), vec![start]);
+        while let Some((at, unlisted)) = ahead.pop() {
+            let found =
+                self.answers.get(&(at.path.clone(), at.born)).filter(|_| met.insert((at.clone(), unlisted)));
             let Some(Whereabouts { is_rewritten, renames }) = found else { continue };
             let after = |next: &Arrival, since: bool| Arrival {
                 is_rewritten: at.is_rewritten || since,
                 ..next.clone()
             };
-            ahead.extend(renames.iter().map(|rename| after(&rename.to, rename.to.is_rewritten)));
-            places.extend(is_rewritten.map(|since| after(&at, since)));
+            ahead.extend(
+                renames.iter().map(|it| (after(&it.to, it.to.is_rewritten), unlisted.and(it.unlisted))),
+            );
+            places.extend(is_rewritten.map(|since| (after(&at, since), unlisted)));
         }
         places
     }
 
-    /// Concurrent renames give a file several.
+    /// The renames that have missed writes, each with the places that those belong in.
+    fn missed(&self) -> impl Iterator<Item = (&Forward, BTreeSet<Place>)> {
+        let renames = self.answers.values().flat_map(|found| &found.renames).filter(|it| !it.late.is_empty());
+        renames.map(|rename| (rename, self.places_after((rename.to.clone(), rename.unlisted))))
+    }
+
+    /// Concurrent renames give a file several. One that cannot have some writes at offsets counts as rewritten.
     pub fn places(&self) -> Vec<Arrival> {
-        self.places_after(&self.start).into_iter().collect()
+        let mut lacking = BTreeSet::new();
+        for (rename, places) in self.missed() {
+            let lacks =
+                |place: &Place| rename.late.iter().any(|it| it.writes.has_offset() && !may_have(place, it));
+            lacking.extend(places.into_iter().filter(lacks).map(|(at, _)| (at.path, at.born)));
+        }
+        let places =
+            self.places_after((self.start.clone(), Unlisted::default())).into_iter().map(|(at, _)| Arrival {
+                is_rewritten: at.is_rewritten || lacking.contains(&(at.path.clone(), at.born)),
+                ..at
+            });
+        places.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     pub fn operations(&self) -> impl Iterator<Item = Operation> {
-        let renames = self.answers.values().flat_map(|found| &found.renames).filter(|it| !it.late.is_empty());
-        renames.filter_map(|rename| rename.operation(&self.places_after(&rename.to)))
+        self.missed().filter_map(|(rename, places)| rename.operation(&places))
     }
 }

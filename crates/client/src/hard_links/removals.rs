@@ -33,7 +33,8 @@ impl Leaving {
     pub fn to(self, names: &[Stat]) -> Option<Handover> {
         let Self { view, file: File { stat, moved, .. } } = self;
         let heir = names.iter().find(|name| name.path != stat.path && name.is_link_of(&stat))?;
-        let target = Target { path: heir.path.clone(), born: heir.lineage.opening() };
+        let target =
+            Target { path: heir.path.clone(), born: heir.lineage.opening(), unlisted: Default::default() };
         let changes = departures(&stat, moved, &MovedData::default()).into_iter();
         Some(Handover(changes.map(|it| view.removal(&stat.path, it.leading_to(target.clone()))).collect()))
     }

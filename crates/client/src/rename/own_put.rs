@@ -94,8 +94,11 @@ impl Session {
         let moved = Moved { through: Some(put), seen: Vec::new() };
         let departure = Departure { moved, began: put, opening: put, is_last: true }.into();
         let moved_data = MovedData { ranges: Vec::new(), losses }.into();
-        let departure = Change::DepartedWith { departure, moved_data }
-            .leading_to(Target { path: to.clone(), born: None });
+        let departure = Change::DepartedWith { departure, moved_data }.leading_to(Target {
+            path: to.clone(),
+            born: None,
+            unlisted: Default::default(),
+        });
         let edits = vec![
             Edit { path: to.clone(), change: Change::Put { attrs, pieces: Vec::new() } },
             Edit { path: stat.path, change: departure },

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use plait_model::resend::{Arrival, Effect, Forward, LateFile, Resent, Vouchers, Whereabouts};
+use plait_model::late::Target;
+use plait_model::resend::{Arrival, Forward, LateFile, Vouchers, Whereabouts};
 use plait_model::{Kind, Moved, OrderKey, Position};
 
 use crate::error::Result;
@@ -24,23 +25,13 @@ pub fn find(now: Reader, name: &[u8], born: OrderKey, decided_by: &mut Vec<Posit
     }
     for rename in late::renames(now, name, born)?.iter().filter(|rename| rename.took(born)) {
         decided_by.push(rename.position);
-        if let Some((path, there)) = rename.target.clone() {
-            let mut to = Arrival { path, born: there, is_rewritten: !rename.admits(born, true) };
+        if let Some(Target { path, born: Some(there), unlisted }) = rename.target.clone() {
+            let to = Arrival { path, born: there, is_rewritten: !rename.admits(born, true) };
             // A rename that was sent twice has two records.
-            if found.renames.iter().all(|other| (&other.to.path, other.to.born) != (&to.path, to.born)) {
+            if found.renames.iter().all(|other| other.to != to) {
                 let late = rename.late_files(name).map(|name| oldest(now, &name, decided_by).transpose());
-                let mut late: Vec<_> = late.into_iter().flatten().collect::<Result<_>>()?;
-                // A rename's put need not list the later writes that it has, and this would then apply on top of those.
-                // One from before the file came here finds them listed.
-                let may_erase = |write: Resent| {
-                    write.effect != Effect::Append
-                        && !rename.has_seen(write.key)
-                        && version.mask.highest() > Some(write.key)
-                };
-                for held in late.extract_if(.., |late| late.writes.iter().any(may_erase)) {
-                    to.is_rewritten |= held.writes.has_offset();
-                }
-                found.renames.push(Forward { to, late, vouchers: Vouchers::default() });
+                let late = late.into_iter().flatten().collect::<Result<_>>()?;
+                found.renames.push(Forward { to, unlisted, late, vouchers: Vouchers::default() });
             }
         }
     }

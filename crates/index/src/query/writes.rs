@@ -63,26 +63,32 @@ pub fn latest(
         room = room.and_then(|room| room.checked_sub(pieces.len()));
         room.is_some()
     };
-    let unlisted = Writes {
+    let bare = Writes {
         history: inode.history(),
         base: None,
         writes: Vec::new(),
         has_more: false,
+        unlisted: Some(inode.last),
         vouchers: Vouchers::default(),
     };
-    let Some(layout) = layout else { return Ok(Some(unlisted)) };
+    let Some(layout) = layout else { return Ok(Some(bare)) };
     for (write, placed) in writes.iter_mut().zip(&placed) {
         if let Some(placed) = placed {
             write.pieces = pieces_of(&layout, placed);
         }
         if !count(&write.pieces) {
-            return Ok(Some(unlisted));
+            return Ok(Some(bare));
         }
     }
     writes.reverse();
     let base = base.map(|base| pieces_of(&layout, &base)).filter(|base| count(base));
     let has_more = history.writes > inode.base.map_or(0, |(_, base)| base.writes);
-    Ok(Some(Writes { history, base, writes, has_more, ..unlisted }))
+    let newest = match has_more {
+        true => writes.first().map(|write| write.key).or(bare.unlisted),
+        false => None,
+    };
+    let newest = newest.max(inode.base.map(|(key, _)| key).filter(|key| key.time != inode.born.time));
+    Ok(Some(Writes { history, base, writes, has_more, unlisted: newest, ..bare }))
 }
 
 fn zeros(range: Range<u64>) -> Piece {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use plait_model::byte_mask::ByteMask;
 use plait_model::change::Amendment;
-use plait_model::late::{self, Departure, Fate, Fills, Target};
+use plait_model::late::{self, Departure, Fate, Fills, Target, Unlisted};
 use plait_model::query::{Detail, Found, Query};
 use plait_model::resend::{Effect, Pursuit, Resent, Writes};
 use plait_model::ties::{Relisting, Ties};
@@ -45,11 +45,11 @@ fn listing_put(asker: &Asker, name: &str, most: u32) -> Change {
     listed.put(attrs).unwrap()
 }
 
-fn departure(asker: &Asker, name: &str, to: &str) -> Change {
+fn departure(asker: &Asker, name: &str, to: &str, unlisted: Unlisted) -> Change {
     let file = asker.file(name, Detail::Layout).0.unwrap();
     let (began, opening) = (file.stat.lineage.born.unwrap(), file.stat.lineage.opening().unwrap());
     let departure = Departure { moved: file.moved, began, opening, is_last: true };
-    Change::Departed(departure.into()).leading_to(Target { path: rig::path(to), born: None })
+    Change::Departed(departure.into()).leading_to(Target { path: rig::path(to), born: None, unlisted })
 }
 
 fn resend(born: OrderKey, writes: &[(OrderKey, Change)]) -> Change {
@@ -166,7 +166,7 @@ impl Sites {
         let to = format!("n{}", self.names.len());
         let mut changes = vec![(to.clone(), listing_put(&self.at(site), &from, 1000))];
         if from != "n0" && self.rng.random_ratio(2, 3) {
-            changes.push((from.clone(), departure(&self.at(site), &from, &to)));
+            changes.push((from.clone(), departure(&self.at(site), &from, &to, Unlisted::default())));
         }
         let born = self.store(site, changes);
         self.names.insert((to, born));
@@ -282,8 +282,11 @@ fn script() -> Script {
 
 /// Renames "f" to "g" for the first time, and gives the key with which it begins there.
 fn rename(script: &mut Script, time: u64) -> OrderKey {
-    let (pieces, departure) =
-        (script.now().file("f", Detail::Layout).0.unwrap().pieces, departure(&script.now(), "f", "g"));
+    let changed = script.now().file("f", Detail::Stat).0.unwrap().stat.last.filter(|&last| last != BORN);
+    let (pieces, departure) = (
+        script.now().file("f", Detail::Layout).0.unwrap().pieces,
+        departure(&script.now(), "f", "g", Unlisted { bytes: changed, attrs: changed }),
+    );
     script.write(0, time, "g", put(pieces));
     script.write(0, time, "f", departure);
     key(time, 0)
@@ -345,6 +348,43 @@ fn a_late_write_stays_in_its_late_file_if_no_file_can_have_it() {
         forward(&mut script, 6);
         let late = text(&late::Writes::Placed.path(CONTAINER.as_bytes(), b"f", 2));
         assert_eq!(script.now().blocks(&late), Some(vec![200]));
+    }
+}
+
+#[test]
+fn a_late_write_is_forwarded_only_if_it_can_undo_no_later_one() {
+    let chmod = Change::SetAttrs { mode: Some(0o666), mtime: None, meta: Default::default() };
+    for (late, time, expected) in [
+        (Change::Truncate { size: 0 }, 2, (vec![100, 300], 0o644)),
+        (chmod.clone(), 2, (vec![100, 300], 0o644)),
+        (append(200, 4), 2, (vec![100, 300, 200], 0o644)),
+        (Change::Truncate { size: 0 }, 4, (Vec::new(), 0o644)),
+        (chmod, 4, (vec![100, 300], 0o666)),
+    ] {
+        let mut script = script();
+        script.write(0, 3, "f", append(300, 4));
+        rename(&mut script, 5);
+        script.write(1, time, "f", late.to_file(BORN));
+        forward(&mut script, 6);
+        let mode = script.now().file("g", Detail::Stat).0.unwrap().stat.mode;
+        assert_eq!((script.now().blocks("g").unwrap(), mode), expected);
+    }
+}
+
+#[test]
+fn a_late_truncation_follows_a_second_rename_only_among_the_writes_that_it_lists() {
+    for (most, expected) in [(1, vec![100, 500, 600]), (2, vec![500, 600])] {
+        let mut script = script();
+        let there = rename(&mut script, 2);
+        (5..7).for_each(|time| _ = script.write(0, time, "g", append(100 * time, 4).to_file(there)));
+        let unlisted = Unlisted { bytes: writes(&script.now(), "g", most, true).unlisted, attrs: None };
+        let (put, departure) =
+            (listing_put(&script.now(), "g", most), departure(&script.now(), "g", "h", unlisted));
+        script.write(0, 7, "h", put);
+        script.write(0, 7, "g", departure);
+        script.write(1, 3, "f", Change::Truncate { size: 0 }.to_file(BORN));
+        forward(&mut script, 8);
+        assert_eq!(script.now().blocks("h"), Some(expected));
     }
 }
 
