@@ -64,7 +64,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Fuzzing for 0.12.0](fuzzing-of-0.12.md)
 - [Gateways splice connections, not messages](gateways.md)
 - [Hard links without file ids](hard-links.md)
-- [An open file follows its names](open-files.md)
+- [An open file follows its names](following-names.md)
 - [History](history.md)
 - [How a restore decides what it may write](restore.md)
 - [Keeping and listing the writes that do not show](lost-writes.md)

@@ -28,7 +28,7 @@ all. To refuse the 34th link instead would break `cp -al` backups, and Cromwell'
 
 ## How they stay alike
 
-This was the design up to 0.13.0. Its third rule, and all that it says of removals, gave way to [resends](open-files.md).
+This was the design up to 0.13.0. Its third rule, and all that it says of removals, gave way to [resends](following-names.md).
 
 The first design, in `831ee5fa`, sent an operation to each name, and compared bytes to tell whether names were still one file. Appends then reached two names in different orders, a quota
 admitted one and refused the other, and each such accident parted the names for good. Now:

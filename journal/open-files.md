@@ -1,53 +1,59 @@
-# An open file follows its names
+# An open file is one incarnation of its path
 
-Up to 0.13.0, "did my write reach its file, under all its names?" was answered twice, in Python's appender and in the mount, and the simulation could run neither.
-A write that missed a rename was refused, and one that missed a link was made up for by copying bytes. Rotating a log from another mount broke its writer with no race,
-and six cases showed hard links that lost, doubled or reordered appends.
+## The problem
+Every record named only a path. A job that still had its output open wrote into the file that a retry had put there, a
+renamed file came back at its old path with zeros in front, two creators' bytes were blended, and `touch`, which is an empty
+append, revived a deleted file. Each was shown with two mounts. A writer cannot ask first: the other site has not heard yet.
 
-Now a write that has missed a name is sent again under its first key. This page is about the writer's side of that.
+## The options
+Only the last was built.
 
-## One type
-
-`OpenFile` in the client has a file's names, and its unconfirmed writes as runs that went to the same names. It has no bytes, since the index gives the pieces of what is late,
-and no clock, since its caller says how to meet the renames at a path. `confirm` does this:
-
-1. It looks at each name. For one that has gone, it forwards the late writes and learns where the file is.
-2. It gives all names of a hard link the union of their writes.
-3. It has its caller meet the renames at each name that is new, has gone or lacked writes, and looks again.
-
-Each name is met once. By then it has all of this writer's writes, so others' cannot keep the loop going. The old loop gave up after four attempts.
-
-A write is refused only if all names that it went to were deleted or replaced.
-
-## Removing one name of a hard link
-
-A writer may know only the name that goes: `ln a b; rm a` is how git and zarr rename.
-
-| Option | Verdict |
+| Design | Why not |
 | --- | --- |
-| Ask history which names the file had, and succeed if all had the write | This was 0.13.0. It can only refuse a write that came after the removal. |
-| The same, and resend the void write | Its bytes may be freed by then, since the delete supersedes it. |
-| The writer keeps its bytes until they are confirmed | Memory without a bound, and nothing for a writer that has ended. |
-| Store the removal as a departure that leads to another name | A rename onto the name needs a put at the same path, and an operation has one record for each. |
-| **Follow the removal with such a departure** | Chosen. It takes only what an earlier view showed, so it spares the put. |
+| Inode numbers, with names that point to them | Every look-up would ask two shards, and a create would write two records. |
+| A write names its file's put | A file that two appenders create side by side has no put, and each would void the other. |
+| A write follows a rename | The new path is in another shard, which would need the old path's records. Such writes were void at first, and are now kept in [late files](late-files.md). |
+| **A write names the operation that began its file, and applies if the file there began no later** | Chosen. |
 
-The remover reads that view before it catches the others up. So a write is either in them, or late. It holds its claims until the departure is stored, and a writer
-waits for those before it takes its file for ended. That costs one read and one write for each removal of a name whose file lives on.
+"No later" is what keeps both appenders: each names its own first write, and the file began with the earlier. A put or a delete
+in between makes the file younger than the name, and a rename masks the named key. The rule needs only the fold's state, so
+summaries, watches and follows needed no change. Plain writes are encoded as before.
 
-A rename of a linked name no longer catches the others up first, nor starts over for a busy writer. Its put lists the writes, so that can be done at any later time.
+## Opening with O_TRUNC
+We first kept it a truncation of the same file, as POSIX has it. A test with two sites that both ran `open(path, "wb")` on an
+existing file then read `shorterger of the two`, and that is how most retries write.
 
-## In the mount
+| Design | Why not |
+| --- | --- |
+| Make it a put | `tail -f` and appenders in other mounts would lose the file at each `: > log`. |
+| Start over at the handle's first write | It would erase what other processes had written at their own offsets since the open. |
+| Give a plain truncation to nothing that meaning | It would change what stored records and Python's `truncate` do. |
+| **A record of its own, which voids only earlier openers' writes at an offset** | Chosen. |
 
-An inode still loses its name first, since a look-up cannot tell a rename from a removal. The next call that needs it finds the new one. That call holds no pin, because
-a rename back to the old name would wait for it while it waits for the new name. A write that slips in between goes to the old name, and is forwarded.
+Programs that wait for a lock file open it with `O_TRUNC`, which would fail the holder's write. So a handle that was opened that
+way and has a lock looks the file up before each write, and goes on.
 
-A look-up or an `open` of a renamed file first asks the inodes that are open for writing and have its identity, so that the kernel gets one inode.
+`ftruncate(0)` has [a rule of its own](last-truncation.md).
 
-An inode is read by one name. With plain appends, two names can each have what the other lacks, so the mount then unites them before it answers.
+## Reclaiming
+Verdicts go from the newest record down, so they meet a write before the record that voids it. A void truncation that counted as
+covering older bytes would free live data. So a write through an open file covers only records that name the same beginning, which
+are void whenever it is. The data of a void write at an offset is found by a second look at the path. The row that lists a void append
+prompts that look, so other appends need none.
 
-**A wrong guess:** that a busy writer could go on while its new name is caught up. Each write meanwhile missed that name too. A writer of 100-byte overwrites, linked five times,
-took 6 to 8 s for what had taken 1.1 s, and once a link timed out. Its writes now wait for the catch-up.
+At first a truncation through an open file could not free appends by path, so a log that Python wrote and `truncate -s 0` rotated grew for good.
+A put that is still on its way may sort between the file's beginning and those appends, and then the truncation is void and they are alive.
 
-## What is left of the old way
+| Design | Why not |
+| --- | --- |
+| Truncate by path, or name the last write seen as the beginning | Either empties the file of that late put. |
+| Mask the appends, as a rename does | The mask takes a replay of the whole history each time, and would end the file for all who have it open. |
+| **The truncation names the positions that a `stat` of the file rests on, and those appends lose their bytes even if it is void** | Chosen, and [replaced in 0.5.0](bugs/renames/a_void_truncation_destroys_nothing.md). |
 
-Names whose lists of writes do not reach back to a common state are still overwritten or parted, under the claim of the links. That takes a link of 0.9.0, or a write that is over 4,096 places late.
+It costs the mount one round trip. The fold does nothing more unless the truncation is void. Writes at an offset were included at first:
+the model test showed that taking one away uncovers bytes that it had let be freed. So `write_at`'s bytes stay until the path is put, deleted or opened with `O_TRUNC`.
+
+## Listing void writes
+The writer may be gone before its site hears, so the index finds them. Folding each path as records arrive would slow every put.
+A replica stores a row for each write that it sees voided. It first looked only at the paths that it remembered being written through
+open files, and missed writes after a restart. Each such path now sets one of 16 million bits, which is stored too, so a put costs one hash.

@@ -9,6 +9,6 @@ Between those, it gave states that lacked lines which it had given. A follow of 
 
 **Cause.** `level` catches the new name up by writes at offsets and a truncation, which a follower takes for a rewrite. Each attempt cuts off the appends that came after its view, so another follows.
 
-**Fix.** Names are caught up by [resending](../../open-files.md) the writes that each lacks, under their first keys. To a follower, a resent append is a late one.
+**Fix.** Names are caught up by [resending](../../following-names.md) the writes that each lacks, under their first keys. To a follower, a resent append is a late one.
 
 **Test.** The case of this name.

@@ -9,6 +9,6 @@ Both names stayed, and `b` had `one three two` after the writer's `close`. That 
 
 **Cause.** `level_for_removal` appends what `b` lacks and gives it the history of `a`. That is right only if `a` then goes, and the delete is another operation. Names with one history are never compared again.
 
-**Fix.** Names are caught up by [resending](../../open-files.md) the writes that each lacks, under their first keys. The names are then alike, whether or not one goes.
+**Fix.** Names are caught up by [resending](../../following-names.md) the writes that each lacks, under their first keys. The names are then alike, whether or not one goes.
 
 **Test.** The case of this name.

@@ -9,7 +9,7 @@ A third mount removed `a`. Both closes succeeded, and `b` read `one three two`. 
 
 **Cause.** Since `3e8fbdeb`, `lacking` takes each piece that `b` lacks for a missed append. Pieces do not say whether they were written at an offset. `b` also gets the history of `a`, so the writer's `close` is content.
 
-**Fix.** Names are caught up by [resending](../../open-files.md) the writes that each lacks, under their first keys. A resent write keeps its offset.
+**Fix.** Names are caught up by [resending](../../following-names.md) the writes that each lacks, under their first keys. A resent write keeps its offset.
 
 **Failed attempts.** The path's history tells whether the bytes that differ were all appended. If they were not, the removal overwrote `b`, and left it to its next round to append what that had erased.
 The first two forms passed this case, and the third was not run on it. All lost closed appends in `closed_appends_outlast_the_removal_of_a_hard_links_other_name`, once its first writer had no `O_APPEND` and wrote 10 ms before the other. That is worse.

@@ -10,6 +10,6 @@ All of the second program's calls succeeded, but its line 28 followed its line 4
 **Cause.** By reading: the first program's mount catches `b` up, which erases the appends that its view lacks, and later ones follow the gap. Since `3e8fbdeb` the removal fills such a gap by an append, at the end.
 The history of `a` comes with it, so every `close` is content.
 
-**Fix.** Names are caught up by [resending](../../open-files.md) the writes that each lacks, under their first keys. So each lands where it was made, and not at the end.
+**Fix.** Names are caught up by [resending](../../following-names.md) the writes that each lacks, under their first keys. So each lands where it was made, and not at the end.
 
 **Test.** The case of this name.

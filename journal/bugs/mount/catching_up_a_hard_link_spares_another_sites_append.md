@@ -11,7 +11,7 @@ If `b` had missed nothing, it kept the append in both cases.
 **Cause.** Before a name goes, `level` catches the others up by writes at offsets and a truncation to the size that its view has. That erases an unseen append which sorts earlier.
 The design counts on the fullest name to keep it, but that is the one which goes. A rename has done this since it catches up the other names.
 
-**Fix.** Names are caught up by [resending](../../open-files.md) the writes that each lacks, under their first keys. A rename catches up nothing, and an unseen append sorts among the resent ones.
+**Fix.** Names are caught up by [resending](../../following-names.md) the writes that each lacks, under their first keys. A rename catches up nothing, and an unseen append sorts among the resent ones.
 
 **Failed attempt.** To append what `b` lacks gave `two` twice, since Brisk had caught `b` up when it opened it.
 

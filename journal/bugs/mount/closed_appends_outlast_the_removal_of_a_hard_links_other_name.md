@@ -11,6 +11,6 @@ All of the second program's calls succeeded, also its `close`. But `b` lacked 4 
 [The design](../../hard-links.md#how-they-stay-alike) leaves it to the appender's `close` to catch `b` up again, but by then the name that had them has gone. The `close` finds one name, and is content.
 [Another site's append](catching_up_a_hard_link_spares_another_sites_append.md) is lost in the same way.
 
-**Fix.** Names are caught up by [resending](../../open-files.md) the writes that each lacks, under their first keys. That overwrites nothing.
+**Fix.** Names are caught up by [resending](../../following-names.md) the writes that each lacks, under their first keys. That overwrites nothing.
 
 **Test.** The case of this name.

@@ -4,6 +4,6 @@
 
 **Cause.** A departure did not name its target, so the writer could tell only that its file had gone.
 
-**Fix.** It does now. The writer [moves its late writes there](../../open-files.md), and goes on at the new name.
+**Fix.** It does now. The writer [moves its late writes there](../../following-names.md), and goes on at the new name.
 
 **Test.** `tests/test_moved_files.py`.
