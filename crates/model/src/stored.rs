@@ -77,9 +77,11 @@ pub fn put_and_resend(stored: &[u8], born: OrderKey) -> Option<[Vec<u8>; 2]> {
         return None;
     }
     let Change::PutAndResend { attrs, mut writes } = decode(stored).ok()? else { return None };
-    let start = &stored[..stored.len() - rest(stored).len()];
+    // Only the put is unfinished. The other is under another session's key, which no closing would name.
+    let starts = [rest(stored), split_outlook(stored).1].map(|rest| &stored[..stored.len() - rest.len()]);
     let put = Change::PutInParts { attrs, pieces: writes.take_base(), last: 1 };
-    Some([put, Change::ToFile { born, amendment: Amendment::Resend(writes) }].map(|change| {
+    let resend = Change::ToFile { born, amendment: Amendment::Resend(writes) };
+    Some([(starts[0], put), (starts[1], resend)].map(|(start, change)| {
         let mut record = start.to_vec();
         encode_into(&change, &mut record);
         record
