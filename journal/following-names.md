@@ -51,3 +51,21 @@ took 6 to 8 s for what had taken 1.1 s, and once a link timed out. Its writes no
 ## What is left of the old way
 
 Names whose lists of writes do not reach back to a common state are still overwritten or parted, under the claim of the links. That takes a link of 0.9.0, or a write that is over 4,096 places late.
+
+## Before this is released
+
+Forwarding turned writes that used to wait in a late file into writes that apply. An independent test found five ways in which that destroyed later data, within minutes of each other.
+So resends, forwarding and conditions were kept out of the release until these are done:
+
+1. **Mend [the renamed database](bugs/renames/a_database_keeps_its_commits_when_another_site_renames_its_directory.md).** It loses commits that 0.13.0 kept in a late file. Any program that keeps two files in step, and removes one by path, is exposed likewise.
+2. Run the whole suite, and a few thousand seeds. Neither has seen this code.
+3. Run the new tests twenty times under load, and the serial test for 20 minutes with faults. `test_a_busy_writer_reaches_the_links_that_another_mount_makes_meanwhile` timed out twice before writers were paused and the fold was made linear.
+4. Time the hand-off, a directory's rename and the removal of a linked name against 0.13.0. Open a link that lags and a late file which that release has stored.
+5. Have someone else check the tests that were replaced.
+
+Not built:
+
+- A mount that has removed an open file keeps its writes to itself, though another site may have renamed the file. To send them until the floor has the removal would list every deleted log under `plait lost`, and a client cannot see the floor.
+- Python, S3 and the command remove or replace a name of a hard link without catching the others up. `Session::leaving` has what they need.
+- A rename or link of an unfinished file by another session does not carry that mark.
+- The simulation drives `OpenFile` only with appends and partitions, with its own checks in the place of the oracle's, and without the nodes' forwarding.

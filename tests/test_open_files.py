@@ -248,6 +248,7 @@ def test_within_a_mount_an_open_file_outlasts_truncation_and_renames(mount):
 )
 def test_a_change_of_attributes_revives_nothing_and_spares_a_successor(sites, change):
     here, there = sites.mount("arden"), sites.mount("brisk")
+
     def attributes(path):
         found = path.stat()
         return found.st_size, found.st_mode, found.st_mtime_ns

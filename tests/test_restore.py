@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import fsspec
 import pytest
 from conftest import running
-from harness import eventually, noise
+from harness import noise
 from mounts import mounted
 from test_history import now
 
