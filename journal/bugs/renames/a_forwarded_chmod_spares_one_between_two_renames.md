@@ -4,6 +4,6 @@
 
 **Cause.** A rename's put has the attributes and not the keys of their changes, so a resent change applies on top of them.
 
-**Fix.** Open. Rename a file where it is changed.
+**Fix.** Each departure names the last change that its put does not list. A late write that could undo that, at any rename on its way, is not forwarded.
 
-**Test.** The case of this name, expected to fail.
+**Test.** The case of this name.

@@ -4,6 +4,6 @@
 
 **Cause.** A rename's put lists 4,096 writes, and has the others in its base. A resent truncation applies after the base, whatever its key.
 
-**Fix.** Open. Rename a file where it is changed.
+**Fix.** Each departure names the last change that its put does not list. A late write that could undo that, at any rename on its way, stays in its late file.
 
-**Test.** The case of this name, expected to fail.
+**Test.** The case of this name.

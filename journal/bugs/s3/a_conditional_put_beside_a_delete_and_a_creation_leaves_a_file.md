@@ -5,6 +5,6 @@ and `plait lost` had only the first site's bytes. 0.13.0 showed the second's.
 
 **Cause.** The later put beats the creation. It has not seen the delete, which therefore applies after it.
 
-**Fix.** Open. Let all conditional writers of a key work at one site.
+**Fix.** No delete with a lower key replaces a put with a condition.
 
-**Test.** The case of this name, expected to fail.
+**Test.** The case of this name.

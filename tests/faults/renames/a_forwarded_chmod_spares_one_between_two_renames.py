@@ -1,4 +1,3 @@
-# xfail
 """In a partition Brisk opens a file to everyone. Arden then renames it, makes it private, and renames it again. The later
 mode must stay, and likewise the later value of an attribute. Control: it is renamed only once."""
 

@@ -1,4 +1,3 @@
-# xfail
 """In a partition Brisk empties a log. Arden then renames it, appends more lines than a rename lists, and renames it again.
 All those lines follow the truncation, so the log must have them after the heal. Control: it has fewer lines."""
 

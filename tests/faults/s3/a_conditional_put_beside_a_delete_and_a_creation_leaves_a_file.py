@@ -1,4 +1,3 @@
-# xfail
 """In a partition Brisk deletes a key and creates it anew. Arden then replaces the old object with `If-Match`. In either
 order of the two sites' calls the key has an object, so it must have one after the heal, and `plait lost` the other.
 Control: Brisk replaces it with `If-Match` too."""
