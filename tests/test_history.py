@@ -182,6 +182,27 @@ def test_times_and_mistakes(cluster, container):
     assert b"no such" in cluster.run("arden", "history", f"{container}/none", code=1).stderr
 
 
+def test_a_prompt_overwrite_is_a_possible_conflict_and_no_certain_one(cluster, container):
+    with cluster.connect("arden", container) as arden, cluster.connect("brisk", container) as brisk:
+
+        def overwrite_promptly():
+            path = f"f{time.time_ns()}"
+            arden.put(path, b"earlier")
+            arden.put("marker", b"")
+            brisk.wait_for(arden.token())
+            brisk.put(path, b"later")
+            brisk.publish()
+            return {it.path: it for it in brisk.conflicts(possible=True)}.get(path)
+
+        found = eventually(overwrite_promptly, "an overwrite within two seconds")
+        assert brisk.conflicts() == lines(cluster, "brisk", "conflicts", container) == []
+    assert (found.possible, [side.site for side in found.sides]) == (True, ["arden", "brisk"])
+    listed = lines(cluster, "brisk", "conflicts", container, "--possible")
+    assert {it["path"]: it["possible"] for it in listed}[found.path]
+    table = cluster.run("brisk", "conflicts", container).stdout.decode()
+    assert table.startswith("Possible conflicts") and found.path in table
+
+
 def test_conflicts_are_listed_and_each_side_can_be_read(cluster, container, tmp_path):
     def write(site, pages):
         with (

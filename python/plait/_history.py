@@ -41,6 +41,8 @@ class Conflict:
     path: str
     sides: list[Change]
     """Each site's last such change, oldest first."""
+    possible: bool = False
+    """It is not known whether the later side had seen the earlier."""
 
 
 class Restored(NamedTuple):
@@ -91,12 +93,16 @@ class Historical(ABC):
         last = _native.History.last_change(self._link.connection(), _args.path(path))
         return _change(last) if last else None
 
-    def conflicts(self) -> list[Conflict]:
-        """The files that two sites replaced or changed in place without seeing each other."""
-        found = [
-            [_change(it) for it in sides] for sides in _native.History.conflicts(self._link.connection())
+    def conflicts(self, *, possible: bool = False) -> list[Conflict]:
+        """The files that two sites replaced or changed in place without seeing each other.
+
+        With `possible`, also those where one followed the other too closely to tell.
+        """
+        return [
+            Conflict(decode(sides[0][0]), [_change(it) for it in sides], is_possible)
+            for sides, is_possible in _native.History.conflicts(self._link.connection())
+            if possible or not is_possible
         ]
-        return [Conflict(sides[0].path, sides) for sides in found]
 
     def at(self, time: When, side: str | None = None) -> Self:
         """A new session that only reads, and sees the container as it was at `time`.

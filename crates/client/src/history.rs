@@ -81,6 +81,8 @@ pub struct Conflict {
     pub path: Path,
     /// Each site's last such change, oldest first.
     pub sides: Vec<Changed>,
+    /// The later side followed the earlier so closely that it is not known whether it had seen that.
+    pub is_possible: bool,
 }
 
 impl Reader {
@@ -138,9 +140,14 @@ impl Reader {
     pub async fn history(&self, path: impl AsRef<[u8]>) -> Result<Vec<Changed>> {
         let (dir, view) = (Path::dir(path)?, self.fixed().await?);
         let mut paths = view.all_pages(|after| HistoryQuery::Below { dir: dir.clone(), after }).await?;
-        paths.extend((!dir.is_root()).then(|| Steps { path: dir, steps: Vec::new(), rest: Some(NEVER) }));
+        paths.extend((!dir.is_root()).then(|| Steps {
+            path: dir,
+            steps: Vec::new(),
+            rest: Some(NEVER),
+            is_possible: false,
+        }));
         let mut all = Vec::new();
-        while let Some(Steps { path, steps, rest }) = paths.pop() {
+        while let Some(Steps { path, steps, rest, .. }) = paths.pop() {
             if let Some(last) = rest {
                 paths.push(view.steps_from(&path, last, limits::PAGE).await?);
             }
@@ -178,15 +185,19 @@ impl Reader {
         Ok(self.describe(step.map(|step| (stat.path.clone(), step)).into_iter().collect()).await?.pop())
     }
 
-    /// The container's conflicts that history still has, by path. Each shard reads all that it has of the container.
+    /// The container's conflicts that history still has, and the possible ones, by path. Each shard reads all that it has of the container.
     pub async fn conflicts(&self) -> Result<Vec<Conflict>> {
         let view = self.fixed().await?;
         let paths = view.all_pages(|after| HistoryQuery::Conflicts { after }).await?;
         let steps =
             paths.iter().flat_map(|it| it.steps.iter().rev().map(|&step| (it.path.clone(), step))).collect();
         let sides = view.describe(steps).await?;
-        let conflict = |sides: &[Changed]| Conflict { path: sides[0].path.clone(), sides: sides.into() };
-        Ok(sides.chunk_by(|a, b| a.path == b.path).map(conflict).collect())
+        let conflict = |(sides, Steps { path, is_possible, .. }): (&[Changed], _)| Conflict {
+            path,
+            sides: sides.into(),
+            is_possible,
+        };
+        Ok(sides.chunk_by(|a, b| a.path == b.path).zip(paths).map(conflict).collect())
     }
 }
 

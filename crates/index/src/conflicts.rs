@@ -33,6 +33,8 @@ pub struct Sides {
     pub steps: Vec<Step>,
     /// Each has a version of the file. Such a conflict hides one with a link.
     pub are_versions: bool,
+    /// The latest two changes that may be in conflict, newest first.
+    pub possible: Option<[Step; 2]>,
 }
 
 pub fn sides(walk: &mut Walk) -> Result<Sides> {
@@ -44,7 +46,7 @@ pub fn sides(walk: &mut Walk) -> Result<Sides> {
     }
     let (are_versions, mut steps) = (!versions.sides.is_empty(), versions.sides);
     steps.extend(with_link.into_iter().flatten().filter(|_| !are_versions));
-    Ok(Sides { steps, are_versions })
+    Ok(Sides { steps, are_versions, possible: versions.possible })
 }
 
 /// The paths that two sites have written, or that had a link when they were written, so that the status can count conflicts without reading all others. Those whose

@@ -78,13 +78,13 @@ impl History {
     }
 
     #[staticmethod]
-    fn conflicts<'py>(py: Python<'py>, connection: &Connection) -> PyResult<Vec<Vec<Fields<'py>>>> {
+    fn conflicts<'py>(py: Python<'py>, connection: &Connection) -> PyResult<Vec<(Vec<Fields<'py>>, bool)>> {
         let session = connection.session(py)?;
         let conflicts = block(py, async {
             session.refresh().await?;
             session.latest().conflicts().await
         });
-        Ok(conflicts?.into_iter().map(|conflict| each(py, conflict.sides)).collect())
+        Ok(conflicts?.into_iter().map(|conflict| (each(py, conflict.sides), conflict.is_possible)).collect())
     }
 
     #[staticmethod]

@@ -72,7 +72,7 @@ impl Sim {
             let conflicts = reader.conflicts().await?;
             let paths = Vec::from_iter(conflicts.iter().map(|it| &it.path));
             self.world().oracle.check_unlisted(reader.view().expect("it is not early"), &paths);
-            for conflict in &conflicts {
+            for conflict in conflicts.iter().filter(|it| !it.is_possible) {
                 let [.., earlier, later] = &conflict.sides[..] else { panic!("history: {conflict:?}") };
                 // A side's last appends may have come after the conflict.
                 if ![earlier.action, later.action].contains(&Action::Append) {

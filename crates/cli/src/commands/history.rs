@@ -45,6 +45,9 @@ pub enum Command {
         /// Print one JSON object a line
         #[arg(long)]
         json: bool,
+        /// With --json, also those that are only possible, which the table always has
+        #[arg(long)]
+        possible: bool,
         #[command(flatten)]
         opening: Opening,
     },
@@ -69,15 +72,17 @@ impl Command {
                 };
                 writing.run(config, &remote.container, restore).await
             }
-            Self::Conflicts { container, json, opening } => {
+            Self::Conflicts { container, json, possible, opening } => {
                 let session = opening.open(config, &container).await?;
                 let conflicts = session.latest().conflicts().await?;
                 if conflicts.is_empty() && !session.latest().has_container().await? {
                     eprintln!("plait: this site has seen no write to that container");
                 }
-                match json || conflicts.is_empty() {
-                    true => print_each(conflicts.iter().map(describe_conflict)),
-                    false => print_table(conflicts.iter().flat_map(|conflict| &conflict.sides)),
+                match json {
+                    true => print_each(
+                        conflicts.iter().filter(|it| possible || !it.is_possible).map(describe_conflict),
+                    ),
+                    false => print_conflicts(&conflicts),
                 }
             }
         }
@@ -126,8 +131,23 @@ fn describe(Changed { path, time, user, site, action, bytes }: &Changed) -> Valu
     value
 }
 
-fn describe_conflict(Conflict { path, sides }: &Conflict) -> Value {
+fn print_conflicts(all: &[Conflict]) -> Result<()> {
+    let (possible, certain): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.is_possible);
+    if !certain.is_empty() {
+        print_table(certain.iter().flat_map(|conflict| &conflict.sides))?;
+    }
+    if !possible.is_empty() {
+        show::line(
+            "Possible conflicts, where it is not known whether the later writer had seen the earlier change:",
+        )?;
+        print_table(possible.iter().flat_map(|conflict| &conflict.sides))?;
+    }
+    Ok(())
+}
+
+fn describe_conflict(Conflict { path, sides, is_possible }: &Conflict) -> Value {
     let mut value = show::path_json(path.as_bytes());
     value["sides"] = sides.iter().map(describe).collect();
+    value["possible"] = (*is_possible).into();
     value
 }

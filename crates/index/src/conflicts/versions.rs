@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::cut::EVERY_LOG;
-use plait_model::history::seen::Source;
+use plait_model::history::seen::{Outlook, Source};
 use plait_model::history::{Action, Step};
 use plait_model::{Change, Kind, LaneId, LogId, Moved, Position, SessionId, Time};
 
@@ -56,6 +56,10 @@ pub struct Search {
     removers: BTreeSet<SessionId>,
     /// The last change of each side in the latest conflict, newest first.
     pub sides: Vec<Step>,
+    /// The change met last, if it can be a later side.
+    newer: Option<(Step, Sort, Outlook)>,
+    /// The latest two changes in a row of which it is not known whether the later had seen the earlier.
+    pub possible: Option<[Step; 2]>,
 }
 
 impl Search {
@@ -83,6 +87,18 @@ impl Search {
         if let Some(other) = unaware.min_by_key(|it| it.map(|later| later.key)).flatten() {
             self.sides.extend(self.sides.is_empty().then_some(other));
             self.sides.extend(self.sides.iter().all(|it| it.origin().0 != step.origin().0).then_some(step));
+        }
+        if self.sides.is_empty() && self.possible.is_none() {
+            if let Some((newer, _, seen)) = self.newer.take().filter(|(_, sort, _)| harms(sort))
+                && copies
+                    .iter()
+                    .chain([&step.position])
+                    .all(|&at| seen.may_miss(newer.origin(), at, step.key.time))
+            {
+                self.possible = Some([newer, *step]);
+            }
+            self.newer =
+                (is_in_history && step.action != Action::Append).then(|| (*step, sort, outlook.clone()));
         }
         // A third side counts only if the first two had not seen it.
         if is_in_history

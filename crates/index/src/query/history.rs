@@ -69,7 +69,7 @@ fn page(now: Reader, container: &Container, query: &HistoryQuery, reach: &Reach)
             let cursor = &mut Cursor::name_from(now.table, &name, &from)?;
             let walk = Walk::new(cursor, &name, now.sight, reach(&name));
             let (steps, rest) = latest(walk, (*limit as usize).min(limits::PAGE))?;
-            let items = vec![Steps { path: path.clone(), steps, rest }];
+            let items = vec![Steps { path: path.clone(), steps, rest, is_possible: false }];
             return Ok(Page { items, until: None });
         }
         HistoryQuery::FirstOf { path, group } => {
@@ -83,13 +83,17 @@ fn page(now: Reader, container: &Container, query: &HistoryQuery, reach: &Reach)
     pager.walk(now.table, |pager, name, cursor| {
         pager.looked(&[]);
         let mut walk = Walk::new(cursor, name, now.sight, reach(name));
+        let mut is_possible = false;
         let (steps, rest) = match query {
             HistoryQuery::Conflicts { .. } => {
-                let conflicts::Sides { steps: mut sides, are_versions } = conflicts::sides(&mut walk)?;
+                let conflicts::Sides { steps: mut sides, are_versions, possible } =
+                    conflicts::sides(&mut walk)?;
                 if are_versions {
                     let cursor = &mut Cursor::name(now.table, name)?;
                     conflicts::add_appends(&mut sides, Walk::new(cursor, name, now.sight, walk.reach))?;
                 }
+                is_possible = sides.is_empty();
+                sides.extend(possible.into_iter().flatten().filter(|_| is_possible));
                 (sides, None)
             }
             HistoryQuery::Removals { .. } => (Vec::from_iter(removal(now, name, walk)?), None),
@@ -97,7 +101,7 @@ fn page(now: Reader, container: &Container, query: &HistoryQuery, reach: &Reach)
         };
         if !steps.is_empty() {
             let bytes = name.len() + size_of_val(&steps[..]);
-            pager.push(Steps { path: key::checked_path(name)?, steps, rest }, bytes);
+            pager.push(Steps { path: key::checked_path(name)?, steps, rest, is_possible }, bytes);
         }
         Ok(())
     })

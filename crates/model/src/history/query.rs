@@ -127,6 +127,8 @@ pub struct Steps {
     pub steps: Vec<Step>,
     /// The key of the next, if there are more.
     pub rest: Option<OrderKey>,
+    /// They are the sides of a conflict, unless the later had seen the earlier, which is not known.
+    pub is_possible: bool,
 }
 
 impl Item for Steps {

@@ -1,7 +1,7 @@
 //! How much of the other sites' writes a site showed when it took a write. Conflicts are found by that.
 //!
 //! It is the latest time of a shown record from each site, for shared and for bulk lanes, and the places at which some
-//! lanes and logs had fallen behind. Any other record with an earlier time passes for seen.
+//! lanes and logs had fallen behind. Any other record with an earlier time passes for seen, unless it is very recent.
 
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +90,21 @@ impl Outlook {
             |it: &Position| it.lane == at.lane && [at.log, EVERY_LOG].contains(&it.log) && it.end < at.end;
         self.latest(own).any(|(source, latest)| source == Source::of(at.lane) && latest < time)
             || self.behind.iter().any(ends_before)
+    }
+
+    /// Likewise, or a later record may have overtaken that one too lately for its lane to count as behind.
+    pub fn may_miss(&self, own @ (_, write): (SiteId, Time), at: Position, time: Time) -> bool {
+        /// A site hears within this time what another has published, and notices a lane that stands still.
+        const NOTICED_IN: Time = 2 * crate::ids::SECOND;
+        let is_close = |earlier: Time, later: Time| later.saturating_sub(earlier) < NOTICED_IN;
+        let is_overtaken = |(source, latest)| {
+            source == Source::of(at.lane)
+                && time < latest
+                && is_close(time, latest)
+                && is_close(latest, write)
+        };
+        let is_named = self.behind.iter().any(|it| it.lane == at.lane && it.log == EVERY_LOG);
+        self.misses(own, at, time) || (!is_named && self.latest(own).any(is_overtaken))
     }
 }
 

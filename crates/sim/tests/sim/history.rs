@@ -225,7 +225,6 @@ fn a_conflict_is_listed_though_other_lanes_have_overtaken_its_first_side() {
 }
 
 #[test]
-#[should_panic(expected = "a conflict is missed")]
 fn a_conflict_is_listed_though_its_first_side_was_overtaken_just_now() {
     case(&[LONG; 2], async |sim| {
         let (client, near) = (open(sim, ABROAD).await, open(sim, node(0, 1)).await);
@@ -239,7 +238,7 @@ fn a_conflict_is_listed_though_its_first_side_was_overtaken_just_now() {
         sim.world().heal([unshipped]);
         sim.settle().await;
         let conflicts = open(sim, HOME).await.session.latest().conflicts().await.unwrap();
-        assert_eq!(conflicts.len(), 1, "a conflict is missed");
+        assert_eq!(Vec::from_iter(conflicts.iter().map(|it| it.is_possible)), [true], "a conflict is missed");
     });
 }
 

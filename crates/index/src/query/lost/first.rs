@@ -35,7 +35,7 @@ pub fn first_of(now: Reader, container: &str, path: &Path, group: Group) -> Resu
         }
     };
     let steps = if is_dismissed { Some(Vec::new()) } else { first.map(|step| vec![step]) };
-    Ok(steps.map(|steps| Steps { path: path.clone(), steps, rest: None }))
+    Ok(steps.map(|steps| Steps { path: path.clone(), steps, rest: None, is_possible: false }))
 }
 
 /// Of the records whose keys fit. It asks about the newest first.

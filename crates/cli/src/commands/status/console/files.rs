@@ -92,7 +92,8 @@ pub async fn history(links: &Links, reader: &Reader, remote: &Remote, count: usi
 }
 
 pub async fn conflicts(links: &Links, reader: &Reader, remote: &Remote) -> Result<Html> {
-    let all = reader.conflicts().await?;
+    let (possible, all): (Vec<_>, Vec<_>) =
+        reader.conflicts().await?.into_iter().partition(|it| it.is_possible);
     let row = |side: &Changed| {
         let then = state(links, remote, side, &format!("{}@{}", times::format_stamp(side.time), side.site));
         html! { (cells(side)) td { a href=(then) { (Escaped(side.path.as_bytes())) } } }
@@ -101,7 +102,7 @@ pub async fn conflicts(links: &Links, reader: &Reader, remote: &Remote) -> Resul
         (trail(links, remote))
         h2 { "Conflicts: " (all.len()) }
         (table(&HEADINGS, all.iter().take(ROWS).flat_map(|conflict| &conflict.sides).map(row)))
-        p { code { "plait cat PATH --at TIME --side SITE" } " gives one side's version, and " code { "plait conflicts" } " lists them all." }
+        p { code { "plait cat PATH --at TIME --side SITE" } " gives one side's version, and " code { "plait conflicts" } " lists them all" @if !possible.is_empty() { ", and " (possible.len()) " that are only possible" } "." }
     })
 }
 
