@@ -95,9 +95,12 @@ fn a_long_absent_node_acknowledges_nothing_apart_from_the_majority() {
         |sim, image| sim.world().replace_disk(RESTARTED, Some(image)),
         |sim, _| sim.world().replace_disk(RESTARTED, None),
     ];
-    for fault in faults {
+    for (fault, is_told) in faults.into_iter().flat_map(|fault| [(fault, true), (fault, false)]) {
         case(&[Shape::of(5)], async move |sim| {
             let image = sim.world().image(RESTARTED);
+            let untold = sim
+                .world()
+                .lose(move |_, to, it| !is_told && to == DEAD && matches!(it, Message::Absences(_)));
             sim.world().set_paused(DEAD, true);
             sim.sleep(SOON).await;
             let apart = set_apart(sim, &PAIR);
@@ -106,7 +109,7 @@ fn a_long_absent_node_acknowledges_nothing_apart_from_the_majority() {
             sim.world().set_paused(DEAD, false);
             assert!(!acknowledges(sim).await, "the majority cannot know of this write");
             open(sim, HOME).await.site_token(SOON).await.unwrap();
-            sim.world().heal(apart);
+            sim.world().heal(apart.into_iter().chain([untold]));
         });
     }
 }
