@@ -98,8 +98,12 @@ impl Run {
         let some = Vec::from_iter(some);
         self.split_off(&some);
         some.iter().filter(|_| sim.one_in(3)).for_each(|&node| self.stop(node));
+        // A node that hears of its exclusion holds back by itself.
+        let is_mute = sim.one_in(2);
+        let untold = sim.world().lose(move |_, _, it| is_mute && matches!(it, Message::Absences(_)));
         some.iter().for_each(|&node| self.resume(node));
         self.write_at(&some).await;
+        sim.world().heal([untold]);
         for &node in some.iter().filter(|_| !sim.one_in(4)) {
             self.stop(node);
             if sim.one_in(3) {
