@@ -78,7 +78,7 @@ Counted from the code, and not timed. A plain write costs two look-ups in a smal
 ## How it was checked
 
 Seeds from 10,000,000,000 keep machines away, let pairs and majorities write apart, roll one node back to any earlier snapshot, and check every token of the site. At their end machines die in turn, with restarts
-between, and each must leave tokens working. 500 of them passed.
+between, and each must leave tokens working. 1,000 of them passed.
 
-`planted.toml` has five bugs in these rules. The scripts catch three. The other two let a node pair with an excluded one, or before it was admitted, and pass: the absent node
-always hears of its exclusion in time, and holds back by itself. Runs that lose those messages catch both.
+`planted.toml` has five bugs in these rules, and the scripts catch each. At first nothing caught two of them, which let a node pair with an excluded one, or before it was admitted. The absent node
+always heard of its exclusion in time, and held back by itself. So some runs now lose those messages, and the 59th and the 132nd seed then caught the two.
