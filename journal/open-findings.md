@@ -32,7 +32,7 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Progress
 
-- In `test_open_files_names_and_locks_hold_while_nodes_die_and_holders_stall`, one write to a mount took 7.9 s at a load average of 110. All three mounts had slow calls from before the first fault. About 20 more runs passed, and it was not traced.
+- In `test_open_files_names_and_locks_hold_while_nodes_die_and_holders_stall`, one write to a mount took 7.9 s at a load average of 110. All three mounts had slow calls from before the first fault. About 20 more runs passed. `test_the_history_checker_passes_with_mounts_under_faults` had the same at a load of 100: 7.7 s, beside 83 calls of over 1 s. Neither was traced, and the new waits of [the one present](one-present.md) are not ruled out.
 - Seed 9401038 failed while exclusions were being built: a new cluster waits for a site that is cut off. By its trace the oracle lacks an excuse.
 - `added_site_outlives_the_others` failed in 1 of 39 runs, at a load average of 110 on 32 cores: a read timed out 15 s after `declare-lost --unfilled` had succeeded. That was not traced.
 - With two of five nodes absent after a power cut, no index replica became ready for four minutes, in 2 of 7 runs.

@@ -265,6 +265,7 @@ def test_modes_bind_a_user_other_than_root(cluster, container, tmp_path):
     assert (done.stdout, done.stderr.count(b"Permission denied")) == (b"kept\n", 3), done.stderr
 
 
+@pytest.mark.timed
 @pytest.mark.timeout(900)
 def test_the_history_checker_passes_with_mounts_under_faults(tmp_path):
     check = [BINARY, "check", "run", "--mounts", "--seconds=20", "--rate=100", "--dir", tmp_path / "check"]
