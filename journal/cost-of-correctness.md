@@ -178,3 +178,18 @@ The same ran again at `76a0e008`, with a hand-off of 20 s. Its second run lacked
 
 By the medians, a mount's `untar` now takes twice as long as in 0.12.0, and its `cp` two thirds longer. Both create files with `O_EXCL`, which [waits for the site's writes](bugs/locks/an_exclusive_create_spares_a_plain_write_that_has_returned.md).
 S3 takes a fifth fewer small puts, and serves a tenth fewer gets. The workflow's p99 is longer only on a new cluster, probably because its first changes of name wait for a lease's term.
+
+## 0.14.0
+
+Release builds of `b06cb423` and `ed1811f9` ran in turn on an idle machine of 32 cores, with three sites and their data in memory. `plait bench handoff` offered 15,000 writes of 4 KiB a second for 15 s, and each build used its own generator.
+A mount then unpacked 2,000 files of 4 KiB. No run had an error or a wrong byte.
+
+| Three runs each | 0.13.0 | 0.14.0 |
+| --- | --- | --- |
+| Acknowledgement p50, ms | 5.1, 5.0, 5.6 | 5.1, 5.2, 5.2 |
+| Acknowledgement p99, ms | 8.9, 8.6, 15.7 | 8.8, 8.8, 8.8 |
+| Visibility p99, ms | 218, 223, 228 | 234, 222, 260 |
+| The nodes' processor time for a write, µs | 277, 247, 300 | 259, 267, 274 |
+| `untar`, s | 10.5, 11.1, 10.8 | 7.2, 9.3, 7.6 |
+
+The host was busy in the third run of 0.13.0. Three runs do not settle whether visibility is later.
